@@ -102,16 +102,6 @@ def test_former_shard_on_a_superseded_branch_refuses_a_revoked_replica_key(simul
     require_promise(read_former_mirror(simulation, key) != 200, "shard-0 served the revoked key")
 
 
-@mark_known_issue("only a merge compares the model log's withdrawals with the site's log")
-@run_check_after(
-    "release 2; backup a; withdraw 2 0; restore a gate owner witnesses shard-0; empty-auditor; recover"
-)
-def test_recovered_gate_keeps_a_withdrawal_that_only_the_model_log_holds(simulation: Simulation) -> None:
-    if (exit_code := actions.release_window(simulation, "0").exit_code) == 0:
-        assert "has lost a withdrawal" in str(actions.merge_releases(simulation))
-    require_promise(exit_code == 3, f"the release of a withdrawn window exited with {exit_code}")
-
-
 @mark_known_issue("a peer port gets its minimum serials only from the replica's own log")
 @run_check_after("backup a; replace 0; restore a gate; wait 60")
 def test_restored_gate_keeps_the_minimum_serial_of_a_replaced_peer(simulation: Simulation) -> None:

@@ -6,13 +6,14 @@ on another branch of its roster chain.
 
 import datetime
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import asdict
 
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
+from egressgate.api.merge_state import format_withdrawal_command, is_covered
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.ledger.formats import FIRST_FORMATS, LogFeature
@@ -45,7 +46,7 @@ async def fail_lost_withdrawals(
             each.selection
             for each in ranges[read.enrolment.origin]
             if reads[slot].cursor_position < each.position <= read.withdrawal.position
-            and not _is_covered(each.selection, logged)
+            and not is_covered(each.selection, logged)
         ]
         if any(isinstance(each, Erase) for each in lost) and await _cannot_erase(session, read.enrolment):
             logger.warning(
@@ -54,17 +55,13 @@ async def fail_lost_withdrawals(
                 read.enrolment.site,
             )
             withdrawals = (Withdraw(**asdict(each)) for each in lost)
-            lost = [each for each in withdrawals if not _is_covered(each, logged)]
-        if commands := list(map(_format_command, lost)):
+            lost = [each for each in withdrawals if not is_covered(each, logged)]
+        if commands := list(map(format_withdrawal_command, lost)):
             read.releases = None
             read.error = UnavailableError(
                 f"the log of {read.enrolment.site} has lost a withdrawal that the model log registered; "
                 f"its owner must repeat it: {', '.join(dict.fromkeys(commands))}"
             )
-
-
-def _is_covered(selection: Withdraw, logged: Iterable[Withdraw]) -> bool:
-    return any(isinstance(each, type(selection)) and each.covers_range(selection) for each in logged)
 
 
 async def _cannot_erase(session: Session, enrolment: Enrolment) -> bool:
@@ -80,11 +77,3 @@ async def _cannot_erase(session: Session, enrolment: Enrolment) -> bool:
     except UnavailableError:
         return False
     return status.state == "closed" and (status.log_format or 1) < FIRST_FORMATS[LogFeature.ERASURE]
-
-
-def _format_command(selection: Withdraw) -> str:
-    options = [f"--from {selection.first_window}"] if selection.first_window else []
-    options += [f"--to {selection.last_window}", *(f"--query {name}" for name in selection.queries)]
-    return (
-        f"`egressgate policy {'erase' if isinstance(selection, Erase) else 'withdraw'} {' '.join(options)}`"
-    )

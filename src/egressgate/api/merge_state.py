@@ -3,12 +3,14 @@
 Only the leader serves these endpoints.
 """
 
+from collections.abc import Iterable
+
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
 from egressgate.api.payloads import ChunkData
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Withdrawal
+from egressgate.ledger.commands import Erase, Withdraw, Withdrawal
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.recipe import ManifestRecipe
@@ -20,6 +22,18 @@ Positions = dict[str, tuple[Count, Count]]
 
 def list_roster_digests(chain: RosterChain) -> tuple[str, ...]:
     return (*filter(None, (roster.previous_sha256 for roster in chain.rosters)), chain.head_sha256)
+
+
+def is_covered(selection: Withdraw, logged: Iterable[Withdraw]) -> bool:
+    return any(isinstance(each, type(selection)) and each.covers_range(selection) for each in logged)
+
+
+def format_withdrawal_command(selection: Withdraw) -> str:
+    options = [f"--from {selection.first_window}"] if selection.first_window else []
+    options += [f"--to {selection.last_window}", *(f"--query {name}" for name in selection.queries)]
+    return (
+        f"`egressgate policy {'erase' if isinstance(selection, Erase) else 'withdraw'} {' '.join(options)}`"
+    )
 
 
 class RegisteredWithdrawal(Message, frozen=True, kw_only=True):
@@ -63,6 +77,10 @@ class WithdrawalRanges(Message, frozen=True, kw_only=True):
     ranges: dict[str, list[WithdrawalRange]]  # By `Enrolment.origin`: those that no version has read.
 
 
+class SiteWithdrawals(Message, frozen=True, kw_only=True):
+    selections: list[Withdrawal]  # Of the site's `WithdrawalRanges`.
+
+
 class MergeReport(Message, frozen=True, kw_only=True):
     """What the merge that built a version knew, and the version's payload does not hold."""
 
@@ -94,6 +112,11 @@ class MergeReportPage(Message, frozen=True, kw_only=True):
 # Unsigned: the request proves that a withdrawal is witnessed. Idempotent. After the reply, every version
 # that uses a release of the site without having read the withdrawal is either witnessed or refused.
 REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", WithdrawalProof, Empty, 2 * MAX_ROSTER_CHAIN_BYTES)
+
+# Signed like `READ_LINEAGE`.
+READ_SITE_WITHDRAWALS = Endpoint(
+    "/v1/site-withdrawals", ChainRequest, SiteWithdrawals, MAX_ROSTER_CHAIN_BYTES
+)
 
 # Role operator.
 READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)

@@ -23,6 +23,7 @@ from egressgate.cli.common import (
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.owner.client import Owner
+from egressgate.owner.lost_withdrawals import fetch_registered_withdrawals
 from egressgate.owner.merged_entries import find_lost_merged_tree
 from egressgate.owner.recovery import Recovery
 from egressgate.owner.supersession import KeyKind
@@ -97,6 +98,7 @@ def recover_gate(
         replace_key=functools.partial(_write_successor_key, config),
         read_audited_log=functools.partial(read_audited_log, config),
         find_merged_tree=functools.partial(find_lost_merged_tree, config, prepared_key_files=key_files),
+        fetch_withdrawals=functools.partial(fetch_registered_withdrawals, config, key_files),
     )
     if (config.parent / SITE_FILE_NAME).exists():  # The owner's files may be a copy outside the directory.
         site, chain = load_site(config), owner.archive.read_chain()
@@ -148,6 +150,9 @@ def _describe_omissions(recovery: Recovery) -> str:
             f"\nThe log has replaced the archive's last {count} roster changes, and repeated their witnessed "
             "revocations. Repeat any other that you need."
         )
+    if recovery.lost_withdrawals:
+        text += "\nThe model log has withdrawals that the gate lacks. Repeat yours before you resume:"
+        text += "".join(f"\n  {command}" for command in recovery.lost_withdrawals)
     if recovery.withheld_releases:
         text += "\nThese logged releases never leave, because a shard may have received other noise for them:"
     return text + "".join(f"\n  {each.window} {each.query}" for each in recovery.withheld_releases)
@@ -156,7 +161,8 @@ def _describe_omissions(recovery: Recovery) -> str:
 def _describe_recovery(recovery: Recovery) -> str:
     refill_text = f"{recovery.refilled_count} entries were copied back from the aggregator's mirror."
     if (successor := recovery.successor) is None:
-        return f"{refill_text} The log is complete, and nothing was forfeited."
+        state_text = "Nothing" if recovery.lost_withdrawals else "The log is complete, and nothing"
+        return f"{refill_text} {state_text} was forfeited."
     lines = [
         f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
         *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),

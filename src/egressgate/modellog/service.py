@@ -10,6 +10,7 @@ from egressgate.api import model_log, vendor
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
+    READ_SITE_WITHDRAWALS,
     READ_WITHDRAWAL_POSITIONS,
     READ_WITHDRAWAL_POSITIONS_PAGE,
     READ_WITHDRAWAL_RANGES,
@@ -201,6 +202,7 @@ class ModelLogService:
             router.add_signed(model_log.DESCRIBE_MODEL, self._describe_model, *options)
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
+            router.add_signed(READ_SITE_WITHDRAWALS, self._withdrawals.read_site_withdrawals, *options)
         return _Routes(log_key if reply_key else None, router)
 
     async def _check_removal_support(self, _message: Empty, _: Request) -> Empty:

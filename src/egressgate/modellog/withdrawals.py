@@ -14,14 +14,16 @@ from egressgate.api.merge_state import (
     PositionPage,
     PositionPageRequest,
     RegisteredWithdrawal,
+    SiteWithdrawals,
     WithdrawalPositions,
     WithdrawalProof,
     WithdrawalRange,
     WithdrawalRanges,
     list_roster_digests,
 )
+from egressgate.api.rosters import ChainRequest
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
-from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger
@@ -32,6 +34,7 @@ from egressgate.modellog.pages import select_page
 from egressgate.modellog.site_rosters import SiteRosters
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.signedlog.log import SignedLog
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
 from egressgate.transport.fair_share import FairShare
@@ -162,6 +165,15 @@ class WithdrawalRegistry:
             if origin != name and (unread := _select_unread(value, _get_cursor(usages.get(origin)))):
                 ranges[origin] = unread
         return WithdrawalRanges(ranges=ranges)
+
+    async def read_site_withdrawals(self, request: ChainRequest, signer: VerifierKey) -> SiteWithdrawals:
+        await self._log.confirm_leadership()
+        slot = await self._rosters.confirm_reader(request, signer)
+        origin = verify_chain(request.expand_notes(self._rosters.find_chain)).enrolment.origin
+        await self._versions.load_cursors()
+        value = self._log.store.settings.get(_RANGES_SETTING_PREFIX + origin)
+        ranges = _select_unread(value, _get_cursor(self._versions.find_cursor(slot)))
+        return SiteWithdrawals(selections=[each.selection for each in ranges])
 
     def check_version(self, version: LoggedVersion, fleet_usage: FleetUsage) -> None:
         """Raise `ConflictError` if `version` uses a site with an unread withdrawal."""

@@ -41,6 +41,7 @@ from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
 from egressgate.owner.lost_moves import fetch_lost_chains
 from egressgate.owner.lost_rotation import restore_owner_rotation
+from egressgate.owner.lost_withdrawals import FetchWithdrawals, stop_for_lost_withdrawals
 from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.merged_entries import (
     FindMergedTree,
@@ -255,11 +256,13 @@ class Owner(LogClient):
         replace_key: ReplaceKey = refuse_new_key,
         read_audited_log: Callable[[], Awaitable[AuditedLog]] | None = None,
         find_merged_tree: FindMergedTree | None = None,
+        fetch_withdrawals: FetchWithdrawals | None = None,
     ) -> Recovery:
         """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
 
         `read_audited_log` returns the auditor's copy, which can show lost entries and a lost move.
         `find_merged_tree` is `find_lost_merged_tree` for this owner's configuration file.
+        `fetch_withdrawals` is `fetch_registered_withdrawals` for that file.
         `accepted_branches` has the digests of `--accept-branch`.
         """
 
@@ -298,12 +301,15 @@ class Owner(LogClient):
                 replace_key=replace_key,
             )
             recovery, merged_reason = await recover_from_evidence(evidence=evidence), None
+            lost_withdrawals: tuple[str, ...] = ()
             if find_tree and not recovery.successor:
                 tree = None
                 try:
                     chain = (await fetch_policy(session)).ledger.chain
                     tree = await find_tree(session, chain, chain.roster.generation)
                     await charge_ended_trees(find_tree, session, audited.copies, accepted_branches)
+                    if fetch_withdrawals and tree is None:  # A lost tree needs a successor.
+                        lost_withdrawals = await stop_for_lost_withdrawals(session, fetch_withdrawals)
                 except UnavailableError as error:
                     merged_reason = str(error)
                 except UnreadUsageError as error:
@@ -336,6 +342,7 @@ class Owner(LogClient):
             return msgspec.structs.replace(
                 recovery,
                 is_stopped=is_stopped and not ledger.is_closed,
+                lost_withdrawals=lost_withdrawals,
                 unfinished_reason=merged_reason or uncounted_reason or progress.delay_reason,
                 missing_file_count=progress.missing_file_count,
             )

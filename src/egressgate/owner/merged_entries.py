@@ -7,7 +7,7 @@ import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from egressgate.api.gate import GET_POLICY, READ_HEAD, HeadRequest
 from egressgate.api.log import Empty
@@ -49,6 +49,8 @@ _HALTED_KEY_REMEDY = (
 
 logger = logging.getLogger(__name__)
 
+Result = TypeVar("Result")
+
 
 class _LineageReaderConfig(AuditorRouteConfig, frozen=True, kw_only=True):
     """The keys of the auditor's configuration that a read of the site's usage records needs."""
@@ -59,6 +61,13 @@ class _LineageReaderConfig(AuditorRouteConfig, frozen=True, kw_only=True):
 
 class UnreadUsageError(EgressGateError):
     """The auditor's key is missing, or the model log has refused it."""
+
+
+class ModelLogReader(NamedTuple):
+    anchor: TrustAnchor
+    checkpoint: bytes  # The model log's newest.
+    roster_notes: RosterNotes  # The site's chain for a request.
+    call_endpoint: Callable[[Endpoint[Any, Any], Any], Awaitable[Any]]
 
 
 class MergedTree(NamedTuple):
@@ -92,25 +101,10 @@ async def find_lost_merged_tree(
     """
     timeout_seconds = max(0.0, session.deadline - asyncio.get_running_loop().time()) / 2
     try:
-        config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, _LineageReaderConfig)
-        anchor = load_config(config.trust_file, Trust).model_log
-        prepared_keys = map(load_signing_key, prepared_key_files)
-        key = next((each for each in prepared_keys if _is_listed(each, chain.roster)), None)
-        async with create_outbound_client(config.outbound) as http:
-            fetch_heads = functools.partial(
-                _fetch_merged_heads,
-                GroupClient(http, config.model_log_urls),
-                anchor,
-                chain,
-                generation,
-                timeout_seconds,
-            )
-            heads = None
-            if key is not None:
-                with contextlib.suppress(AuthorizationError):  # No witness may have seen the rotation.
-                    heads = await fetch_heads(key)
-            if key is None or heads is None:
-                heads = await fetch_heads(key := load_signing_key(config.key_file))
+        fetch_heads = functools.partial(_fetch_merged_heads, chain, generation)
+        heads, key = await read_as_auditor(
+            owner_config_file, chain, prepared_key_files, timeout_seconds, fetch_heads
+        )
     except UnavailableError as error:
         raise UnavailableError(_describe_unread_usage("retry when it answers", error)) from error
     except EgressGateError as error:
@@ -238,15 +232,31 @@ def _select_reader_notes(chain: RosterChain, key: SigningKey) -> RosterNotes:
     return chain.notes[: epochs[-1] + 1] if epochs else chain.notes
 
 
-async def _fetch_merged_heads(
-    client: GroupClient,
-    anchor: TrustAnchor,
+async def read_as_auditor(
+    owner_config_file: Path,
     chain: RosterChain,
-    generation: int,
+    prepared_key_files: Sequence[Path],
     timeout_seconds: float,
-    key: SigningKey,
-) -> list[TreeHead]:
-    """Return the distinct ends of the versions' ranges in `generation`, oldest first."""
+    read: Callable[[ModelLogReader], Awaitable[Result]],
+) -> tuple[Result, SigningKey]:
+    """Return the result of `read`, and the auditor's key that the model log has accepted."""
+    config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, _LineageReaderConfig)
+    anchor = load_config(config.trust_file, Trust).model_log
+    prepared_keys = map(load_signing_key, prepared_key_files)
+    key = next((each for each in prepared_keys if _is_listed(each, chain.roster)), None)
+    async with create_outbound_client(config.outbound) as http:
+        client = GroupClient(http, config.model_log_urls)
+        create_reader = functools.partial(_create_reader, client, anchor, chain, timeout_seconds)
+        if key is not None:
+            with contextlib.suppress(AuthorizationError):  # No witness may have seen the rotation.
+                return await read(await create_reader(key)), key
+        key = load_signing_key(config.key_file)
+        return await read(await create_reader(key)), key
+
+
+async def _create_reader(
+    client: GroupClient, anchor: TrustAnchor, chain: RosterChain, timeout_seconds: float, key: SigningKey
+) -> ModelLogReader:
     head_request = ModelHeadRequest(origin=anchor.origin, is_linearizable=True)
     head = await client.call(READ_MODEL_HEAD, head_request, timeout_seconds)
     log_key = parse_verifier_key(verify_chain(head.roster_notes).verify_anchor(anchor).roster.log_key)
@@ -259,10 +269,15 @@ async def _fetch_merged_heads(
             endpoint, message, timeout_seconds
         )
 
-    enrolment, size = chain.enrolment, read_checkpoint(head.checkpoint).size
+    return ModelLogReader(anchor, head.checkpoint, _select_reader_notes(chain, key), call_model_log)
+
+
+async def _fetch_merged_heads(chain: RosterChain, generation: int, reader: ModelLogReader) -> list[TreeHead]:
+    """Return the distinct ends of the versions' ranges in `generation`, oldest first."""
+    anchor, checkpoint, notes, call_model_log = reader
+    enrolment, size = chain.enrolment, read_checkpoint(checkpoint).size
     lineage = SiteLineage(model_log=anchor, site_origin=enrolment.origin, slot=enrolment.slot or 0)
     heads: dict[TreeHead, None] = {}
-    notes = _select_reader_notes(chain, key)
     while lineage.size < size:
         request = LineageRequest(roster_notes=notes, start=lineage.size, end=size)
         page = await call_with_chain(call_model_log, READ_LINEAGE, request, 0, stores_links=False)
@@ -272,5 +287,5 @@ async def _fetch_merged_heads(
             lineage.apply_item(item)
             if (ranges := (lineage.cursor or ())[generation:]) and ranges[0].end:
                 heads[TreeHead(ranges[0].end, ranges[0].root)] = None
-    lineage.verify_checkpoint(head.checkpoint)
+    lineage.verify_checkpoint(checkpoint)
     return list(heads)

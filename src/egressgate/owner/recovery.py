@@ -94,6 +94,7 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     refilled_count: int  # Entries copied back from the aggregator's mirror.
     successor: Successor | None
     is_stopped: bool = False  # A stop is in force: the archive's, or one that the gate's disks hold.
+    lost_withdrawals: tuple[str, ...] = ()  # The commands that repeat those that only the model log holds.
     withheld_releases: tuple[gate.WithheldRelease, ...] = ()
     abandoned_roster_count: int = 0  # The archive's last rosters, which the log has replaced by others.
     unfinished_reason: str | None = None  # The gate serves, but lacks something that a source holds.
