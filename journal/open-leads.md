@@ -115,7 +115,7 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Commands | An offline `node move --disk-destroyed` omits `replica-serials.json` from its steps |
 | Merges | `model verify` cannot prove that an update's deferral excused its age |
 | Stores | A large file on a network mount relies on the page cache to give its hasher and its reader the same bytes. |
-| Imports | Two Azure accounts that only the environment names may count as one source, like [two catalogs](bugs/import_origin_omits_catalog_address.md). On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
+| Imports | Two Azure accounts that only the environment names may count as one source, as may [two catalogs](bugs/import_origin_omits_catalog_address.md) that only their credentials, driver's variables or working directory select. On a local disk, an unsealed import that pauses between its check and its rename may replace another source's file. A reload behind a foreign table is not detected |
 | Backups | A roster change that exits with 75 and is never resumed leaves no `roster-entries.json` |
 | Upgrades | No check changes a log's format or covers the shards' new routes, `algorithm = 4`, a pending move, the byte cap or the producers' declarations |
 | Audits | Beyond a round trip of about 450 ms, one audit may warn `journal-unavailable` |

@@ -14,7 +14,6 @@ import sys
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from unittest import mock
@@ -42,7 +41,6 @@ from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
 from egressgate.releaser.parts.store_day import StoreDay
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.lakehouse import (
     commit_data_file,
     commit_delete_file,
@@ -1134,14 +1132,51 @@ def test_session_options_are_part_of_the_source(postgres, import_day, monkeypatc
         import_day(postgres.create_source())
 
 
-@mark_known_issue("the origin has a catalog's name, and not its address")
-def test_catalog_address_is_part_of_the_source(tmp_path, import_day, day_directory, monkeypatch):
-    for unit in (1, 2):
+def test_catalog_address_is_part_of_the_source(tmp_path, day_directory):
+    arguments = build_arguments(day_directory, "--iceberg", "legal.tasks", "--catalog", "lake", "--no-seal")
+    for unit, exit_code in ((1, 0), (2, 2)):
         (directory := tmp_path / f"catalog-{unit}").mkdir()
         (table := IcebergFixture(directory)).append_rows(build_rows([unit]))
-        catalog = load_catalog("lake", uri=table.catalog_uri)
-        monkeypatch.setattr(iceberg_source, "load_catalog", mock.Mock(return_value=catalog))
-        with suppress(ConflictError):
-            import_day(extras.create_iceberg_source("legal.tasks", "lake"), should_seal=False)
-    units = read_units(day_directory)
-    require_promise(units == [1], f"the second catalog's table replaced the imported rows with {units}")
+        env = os.environ | {"PYICEBERG_CATALOG__LAKE__URI": table.catalog_uri}
+        run_cli(*arguments, env=env, expected_exit_code=exit_code)
+    assert read_units(day_directory) == [1]
+
+
+@pytest.mark.parametrize("omitted_fields", [(), ("catalog_sha256",), ("catalog_sha256", "address_sha256")])
+def test_catalog_import_is_repeatable(iceberg, import_day, day_directory, monkeypatch, omitted_fields):
+    def create_source():
+        return extras.create_iceberg_source("legal.tasks", "lake")
+
+    iceberg.append_rows(build_rows([1]))
+    monkeypatch.setattr(
+        iceberg_source, "load_catalog", lambda name: load_catalog(name, uri=iceberg.catalog_uri)
+    )
+    monkeypatch.setenv("PYICEBERG_CATALOG__LAKE__URI", iceberg.catalog_uri)
+    import_day(create_source()._replace(**dict.fromkeys(omitted_fields)), should_seal=False)
+    iceberg.append_rows(build_rows([2]))
+    assert import_day(create_source()).row_count == 2
+    monkeypatch.delenv("PYICEBERG_CATALOG__LAKE__URI")
+    assert import_day(create_source()).is_repeated
+
+
+@pytest.mark.parametrize(
+    ("uri", "name", "value", "is_same_source"),
+    [
+        (
+            "postgresql+psycopg2://a:b@127.0.0.1/c",
+            "URI",
+            "postgresql+psycopg2://d:e@127.0.0.1/c?password=f",
+            True,
+        ),
+        ("postgresql+psycopg2:///c?host=/a", "URI", "postgresql+psycopg2:///c?host=/b", False),
+        ("sqlite:////catalog.db", "WAREHOUSE", "other", True),
+        ("http://127.0.0.1:1", "WAREHOUSE", "other", False),
+        ("http://127.0.0.1:1", "TOKEN", "other", True),
+        ("", "GLUE__ID", "1", False),
+    ],
+)
+def test_catalog_digest_covers_only_the_address(monkeypatch, uri, name, value, is_same_source):
+    monkeypatch.setenv("PYICEBERG_CATALOG__DEFAULT__URI", uri)
+    digest = extras.create_iceberg_source("legal.tasks").catalog_sha256
+    monkeypatch.setenv(f"PYICEBERG_CATALOG__DEFAULT__{name}", value)
+    assert (extras.create_iceberg_source("legal.tasks").catalog_sha256 == digest) == is_same_source

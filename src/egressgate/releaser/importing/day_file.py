@@ -20,6 +20,7 @@ class ImportOrigin(msgspec.Struct, frozen=True):
     columns: list[str]
     snapshot: str = ""
     address_sha256: str | None = None  # Release 0.5.0 stored none.
+    catalog_sha256: str | None = None  # As in `TableSource`. Release 0.5.0 stored none.
 
 
 def write_day_file(

@@ -79,7 +79,11 @@ class _OutputDay:
         )
 
     def is_requested(self, origin: ImportOrigin | None) -> bool:
-        return origin is not None and msgspec.structs.replace(origin, snapshot="") in (
+        if origin is None:
+            return False
+        if origin.catalog_sha256 is None or self._request.catalog_sha256 is None:
+            origin = msgspec.structs.replace(origin, catalog_sha256=self._request.catalog_sha256)
+        return msgspec.structs.replace(origin, snapshot="") in (
             self._request,
             msgspec.structs.replace(self._request, address_sha256=None),
         )
@@ -148,7 +152,11 @@ def import_outcomes(
         raise InputError(f"--cadence week needs a Sunday as --window, and {window} is not")
     first_window = compute_first_window(cadence, window) or window
     request = ImportOrigin(
-        source.name, window_column, sorted(set(columns)), address_sha256=source.address_sha256
+        source.name,
+        window_column,
+        sorted(set(columns)),
+        address_sha256=source.address_sha256,
+        catalog_sha256=source.catalog_sha256,
     )
     day = _OutputDay(output, window, table_name, cadence, request)
     with convert_file_errors(day.path):

@@ -44,7 +44,15 @@ def create_delta_source(uri: str) -> TableSource:
 def create_iceberg_source(table: str, catalog_name: str | None = None) -> TableSource:
     name = _describe_location(table) if "/" in table else table
     suffix = f" in catalog {catalog_name}" if catalog_name else ""
-    return _create_source("iceberg", f"Iceberg table {name}{suffix}", table, catalog_name)
+    source = _create_source("iceberg", f"Iceberg table {name}{suffix}", table, catalog_name)
+    from egressgate.releaser.importing.iceberg import find_catalog_address  # The extra is installed.
+
+    if (address := find_catalog_address(table, catalog_name)) is None:
+        return source
+    uri = address.pop("uri", "")
+    options = sorted(item for item in parse_qsl(uri.partition("?")[2]) if item[0] in _ADDRESS_OPTION_NAMES)
+    parts = redact_url(uri).rstrip("/"), options, sorted(address.items())
+    return source._replace(catalog_sha256=hashlib.sha256(repr(parts).encode()).hexdigest())
 
 
 def create_postgresql_source(uri: str, table: str) -> TableSource:

@@ -31,6 +31,7 @@ from pyiceberg.manifest import FileFormat
 from pyiceberg.schema import Schema, visit_with_partner
 from pyiceberg.table import DataScan, FileScanTask, Table
 from pyiceberg.types import ListType, MapType
+from pyiceberg.utils.config import Config
 
 from egressgate.errors import InputError
 from egressgate.releaser.importing.iceberg_io import build_io_properties
@@ -54,17 +55,51 @@ _PREDICATES: dict[str, Callable[..., expressions.BooleanExpression]] = {
     "!=": expressions.NotEqualTo,
 }
 _CATALOG_TIMEOUT_SECONDS = 60
+_CATALOG_ADDRESS_PROPERTIES = (
+    "uri",
+    "prefix",
+    "client.region",
+    "glue.id",
+    "glue.region",
+    "glue.endpoint",
+    "dynamodb.region",
+    "table-name",
+    "gcp.bigquery.project-id",
+)
 
 logging.getLogger("pyiceberg").addHandler(logging.NullHandler())  # Its warnings can quote credentials.
 
 
 @contextmanager
 def open_snapshot(name: str, catalog_name: str | None) -> Iterator[TableSnapshot]:
-    if catalog_name is not None or not ("/" in name or Path(name).exists()):
+    if _is_catalog_table(name, catalog_name):
         yield _build_snapshot(_call_catalog(lambda: load_catalog(catalog_name).load_table(name)))
         return
     with open_store_options(name) as (location, options):
         yield _build_snapshot(_load_static_table(location, options))
+
+
+def find_catalog_address(name: str, catalog_name: str | None) -> dict[str, str] | None:
+    """Return the configured properties that select the catalog of table `name`. `uri` can have a password."""
+    try:
+        if not _is_catalog_table(name, catalog_name):
+            return None
+        config = Config()
+        properties = config.get_catalog_config(
+            catalog_name := catalog_name or config.get_default_catalog_name()
+        )
+    except (OSError, ValueError):  # `open_snapshot` reports the error.
+        return None
+    if not properties:
+        return None
+    # In a catalog other than REST, `warehouse` is only the default location of new tables.
+    is_rest = str(properties.get("uri")).startswith("http")
+    keys = (*_CATALOG_ADDRESS_PROPERTIES, *(["warehouse"] if is_rest else []))
+    return {"name": catalog_name} | {key: str(properties[key]) for key in keys if properties.get(key)}
+
+
+def _is_catalog_table(name: str, catalog_name: str | None) -> bool:
+    return catalog_name is not None or not ("/" in name or Path(name).exists())
 
 
 def _build_snapshot(table: Table) -> TableSnapshot:

@@ -30,6 +30,7 @@ class TableSource(NamedTuple):
     name: str  # It has no credentials.
     open_snapshot: Callable[[], AbstractContextManager[TableSnapshot]]
     address_sha256: str = ""  # Of the parts of its address that `name` omits, apart from passwords.
+    catalog_sha256: str | None = None  # Of an Iceberg catalog's address. None if no catalog is configured.
 
 
 def find_column(name: str, column_names: list[str]) -> str:
