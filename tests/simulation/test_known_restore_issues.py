@@ -1,6 +1,5 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-
 import pytest
 
 from egressgate.owner.client import Owner
