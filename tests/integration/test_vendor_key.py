@@ -23,6 +23,7 @@ from tests.integration.test_proposals import (
 )
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE, run_cli
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 from tests.support.soft_hsm import SoftToken
 
@@ -115,6 +116,25 @@ def test_removal_ends_the_deferral_of_a_dropped_site_that_a_merge_has_used(tmp_p
         assert cluster.run_as(*removal, "--erase")["shards"] == ["shard-0"]
         assert cluster.run_as(*merge)["deferred_sites"] == {}
         assert cluster.run_as("operator", "vendor", "rebuild-registry")["unrecovered_sites"] == []
+
+
+@mark_known_issue("reading a version's releases needs the enrolment of each site with new entries")
+def test_version_that_used_a_dropped_site_lists_the_other_releases(tmp_path):
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.start_nodes([node.name for node in cluster.nodes])
+        start_site(cluster, "forged", cluster.operator_config)
+        for site in (SITE, "forged"):
+            cluster.run_release(1, site=site)
+        cluster.run_as("operator", "model", "merge", "--label", "first")
+        (tmp_path / "vendor/registry/forged.enrolment").unlink()
+        cluster.run_as(*ROTATION, "--drop-unregistered", "--timeout", 8, expected_exit_code=75)
+        install_files(cluster)
+        cluster.run_as(*ROTATION, "--resume")
+        cluster.run_as("operator", "vendor", "remove-site", "forged", "--yes", "--erase")
+
+        result = cluster.run_as("operator", "model", "show", 1, "--releases", expected_exit_code=None)
+        assert "releases" in result or "has dropped the site" in str(result), result
+        require_promise(SITE in {each["site"] for each in result.get("releases", ())}, result)
 
 
 def test_new_key_can_be_in_a_token(create_cluster, tmp_path, monkeypatch):

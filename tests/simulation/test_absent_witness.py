@@ -34,6 +34,34 @@ def test_returning_checkpoint_halts_no_recovered_gate() -> None:
 
 
 @run_check_after(
+    "backup a; down witnesses 123; release 1; restore a gate; up witnesses; down witnesses 0; recover; "
+    "down shard-0; release 4; audit; retain 3; down gate; up witnesses"
+)
+def test_abandoned_tree_is_no_fork_beside_unread_entries(simulation: Simulation) -> None:
+    result = simulation.run_as("auditor", "audit")
+    assert result.exit_code == 75, result
+    actions.start_hosts(simulation)
+    actions.wait_seconds(simulation, "30")
+    assert simulation.run_as("auditor", "audit").exit_code == 0
+
+
+@mark_known_issue("`--skip-lost-witnesses` compares the witnesses' trees with the gate before its refill")
+@run_check_after(
+    "backup a; down witnesses 123; withdraw 2 2 all; restore a gate; down witnesses 0; up witnesses 123; "
+    "recover; release 0; release 1; wait 5; down witnesses 23; restore a gate; up witnesses 0"
+)
+def test_recovery_without_a_witness_quorum_ignores_an_abandoned_tree(simulation: Simulation) -> None:
+    assert not simulation.counts["successors"]
+    actions.recover_gate(simulation, "skip-lost-witnesses")
+    actions.start_hosts(simulation)
+    result = actions.recover_gate(simulation)
+    assert result.exit_code == 0, result
+    successor = result.output["successor"]
+    assert successor is None or successor["lost_entry_count"] == 0, successor
+    require_promise(successor is None, successor)
+
+
+@run_check_after(
     "backup a; down witnesses 123; plan tasks; restore a gate; down witnesses 0; up witnesses 123"
 )
 def test_later_recovery_counts_the_returned_witness(simulation: Simulation) -> None:

@@ -262,7 +262,10 @@ async def _read_listed_ranges(
         cursors.append(cursor)
         if usage.frontiers != cursor.frontiers:
             if usage.slot not in enrolments:
-                raise InputError(f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}")
+                raise InputError(
+                    f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}. "
+                    "If `vendor rotate-key` has dropped the site, this version's releases cannot be read"
+                )
             heads = [(item.end, bytes.fromhex(item.root)) for item in usage.ranges]
             reads.append(
                 SiteRead(

@@ -104,7 +104,7 @@ async def read_witnesses(
 def _find_stale_keys(reports: WitnessReports, history: LogHistory[Any]) -> set[VerifierKey]:
     """Return the keys of a minority of witnesses that holds a branch which the copy has abandoned."""
     roster, log = reports.roster, history.newest_copy
-    differing_keys, stale_keys = set(), set()
+    differing_keys, stale_keys, refuted_keys, ahead_keys = set(), set(), set(), set()
     if log is None or log.state.chain.roster.generation != roster.generation:
         return set()
     for key, reply in zip(roster.list_witness_keys(), reports.replies, strict=True):
@@ -117,9 +117,17 @@ def _find_stale_keys(reports: WitnessReports, history: LogHistory[Any]) -> set[V
                     if note:
                         verify_log_signatures(chain, note)
                     differing_keys.add(key)
+                    is_larger = bool(note and read_checkpoint(note).size > log.size)
                     if log.has_abandoned(key, chain, note):
                         stale_keys.add(key)
-    return set() if intersects_every_quorum(roster, differing_keys) else stale_keys
+                        if not (is_prefix or is_larger):
+                            refuted_keys.add(key)
+                    elif is_larger and not _has_diverged(reply, log.state.chain):
+                        ahead_keys.add(key)
+    if not intersects_every_quorum(roster, differing_keys):
+        return stale_keys
+    # A larger tree may extend the copy, so it is no evidence for a tree that the copy refutes.
+    return set() if intersects_every_quorum(roster, differing_keys - ahead_keys) else refuted_keys
 
 
 def _has_diverged(report: LogReport, chain: RosterChain | None) -> bool:
