@@ -140,3 +140,5 @@ Beyond [what the manual lists as never run](../docs/deployment.md#what-was-valid
 | Sealing | A delayed `._SUCCESS.pending` may seal a reopened day again |
 | Witnesses | Untried: a peer's fast clock during a witness's `--retired` move |
 | Releaser | One of 20 runs of a release across a refill ended with a JSON decode error |
+| Final load | A replica that repeated an upload sent a chunk 1.7 s after its retention ended. One audit showed `no-receipt` for sends made as it began, and one `delivered_at` moved by 1 s. [Each was seen once](release-check-0.6.0.md#the-final-load-check) |
+| Shards | A superseded shard that never restarted may serve a revoked key again while the witnesses hang |

@@ -1,5 +1,8 @@
 # The release check of 0.6.0
 
+**0.6.0 has not passed this check.** In [the last seeds](#the-last-seeds), 12 of 100,000 failed, and every run of [the final load](#the-final-load-check) had findings. The README lists the bugs that stay open.
+The sections are in the order of their runs. Nine small fixes followed `4d08f7bf`, on which most of the last checks ran.
+
 A model that wrote none of the checked code ran these on real processes, five at a time, on a machine whose 32 cores had a load of 35 to 60. It found no regression, and no failure that showed only under load.
 
 ## Reproductions
@@ -177,3 +180,124 @@ The `admin-*` simulators share the steps of `admin`, so one seed often fails in 
 | 10012682, `admin-erasure` 10001454, 10002371 (`log-forked`) | The oracle's errors: an earlier recovery had needed the successor, or witnesses cosigned a checkpoint in flight after the restore |
 | `admin-vendor` 10001770 | The oracle's error: the model log and its mirror had both lost a roster, which needs a newer backup |
 | `rosters` 10000627, 10002391 | [The simulator's error](bugs/roster_simulator_rejects_witness_timeout.md) |
+
+## The last seeds
+
+Each run used 320 or 400 cores, and finished.
+
+| Commit | First seed | `admin` | Other simulators | Failures |
+| --- | --- | --- | --- | --- |
+| `91098dca` | 12,000,000 | 10,000 | 3,000 of each of the 16 | 6 |
+| `68b60fdc` | 13,000,000 | 16,000 | 4,000 of each `admin-*`, and 1,000 of `restore`, `restore-files`, `files` and `shard-erasure` | 7 |
+| `4d08f7bf` | 14,000,000 | 20,000 | 5,000 of each of the 16 | 12 |
+| `c1ab85b0` | 14,000,000 again | 10,000 | 5,000 of `admin-recovery`, 2,000 of `admin-erasure`, and 1,000 of `admin-vendor`, `admin-files`, `restore` and `rosters` | 8, all among those 12 |
+
+The shrunk sequences of the third run also fail at `91098dca`.
+
+| Seeds, of `admin` unless named | Cause |
+| --- | --- |
+| `admin-recovery` 12001870, 12002412, 13001081, 13003894, 14002370 | [A lost higher budget](bugs/lost_budget_understates_lifetime_spend.md); open |
+| `admin-recovery` 14001801, 14004692, 14004542, 14004950 | [A successor ignores a setting that a later restore returns](bugs/successor_ignores_returned_settings.md); open |
+| 14005954 | [A release in an ended generation is noised again](bugs/release_in_ended_generation_is_noised_again.md); open |
+| 14006611 | [A lagging follower trusts a restored shard](bugs/lagging_follower_trusts_restored_shard.md); open |
+| 871043, from a smaller run | [An override ignores a checkpoint](bugs/override_ignores_checkpoint_of_unarchived_roster.md); open |
+| `admin-erasure` 12000149, 13003321 | [A former shard missed a late erasure](bugs/former_shard_misses_late_erase.md); fixed |
+| 13009598 | [A replaced tree caused a successor](bugs/skipped_witnesses_revive_abandoned_tree.md); fixed |
+| 13014663 | [The gate did not sign with a superseded branch's keys](bugs/successor_omits_keys_of_superseded_branch.md); fixed |
+| `admin-recovery` 14001768 | [A successor omitted an audited branch](bugs/restored_witnesses_hide_audited_fork.md); fixed |
+| `admin-erasure` 14002026 | [An audit called an abandoned tree a fork](bugs/unread_entries_turn_abandoned_tree_into_fork.md); fixed |
+| 12009547, 12009718, 13011887, 13013279 | Healing omitted the prescribed `vendor confirm-rosters`, [in two states](bugs/healing_omits_roster_confirmation.md) and [for a restored gate](bugs/healing_omits_confirmation_for_restored_gate.md); corrected |
+| `admin-recovery` 14002011, 14004632 (`log-forked`) | The oracle's error, unchanged: it omits a checkpoint that was sent to stopped witnesses and cosigned after the restore |
+| `restore` 14001421 | The oracle's error, unchanged: it does not expect the correct `rollback` of a resume that overlaps a restore |
+| `restore-files` 12002799 | Healing's error, unchanged: after a restore of mixed snapshots, two more of five replicas stopped during the recovery. It empties such replicas only before each call |
+
+## The last run
+
+A model that wrote none of the code ran these on a loaded machine, with the adaptations above. Those needed no addition. The runs with `control` were not repeated.
+
+| Check | `dbe68a10` | `4d08f7bf` | `c1ab85b0` |
+| --- | --- | --- | --- |
+| The 171 known bugs and their 21 variants | 192 pass | 192 pass | 192 pass |
+| The 237 runs of earlier scripts and scenarios | 233 pass | 234 pass | Not run |
+| The 80 scripts of this round's testers, and 40 variants | Not run | 102 pass, and 5 more as adapted | Only those named below |
+| The ten upgrade checks against 0.5.0 | Not run | All pass | Not run |
+| Eight test files that open stored data | Not run | 125 tests pass | Not run |
+| `make install` and `make demo` in a fresh clone, and the quick start there, from a wheel and from a `git+file://` URL | Not run | All pass | Not run |
+
+The stored clusters cover 0.3.0, 0.4.0 and 0.5.0, and formats 1 and 2 as commits shortly before 0.1.0 and 0.2.0 wrote them. So each of the five released programs also wrote a cluster with a release and a merge.
+`4d08f7bf` opened each with the same size and root hash, and then released, merged and audited. `make test` was left to CI.
+
+`k25`, `k29b` and `k12` with `marker` failed in both runs, as above. There were two regressions:
+
+| Script | Result |
+| --- | --- |
+| `writer_lock_is_local_to_one_mount` | [A refused write raised `OSError`](bugs/revoked_part_raises_os_error_on_shared_mount.md). It is a race, which showed in 4 of 4 runs at `dbe68a10`, and not in the one at `4d08f7bf`. After the fix, 4 of 4 passed at `c1ab85b0` |
+| `old_model_log_delays_recovery`, which a tester wrote later | It fails at `c1ab85b0`, and is now in the README. Beside a model log of 0.5.0, `gate recover` takes 15.6 s, or 30.7 s with `--timeout 120` |
+
+These are the 18 runs of the testers' scripts that did not exit with 0 at `4d08f7bf`. No adaptation changes a final check.
+
+| Script and variant | Verdict |
+| --- | --- |
+| `struct_null_tensor_drops_row`, `binary_struct_gradient_is_confirmed_and_skipped text`, `unread_table_row_holds_day ragged`, `refused_part_blocks_repair_seal`, `refill_revives_gap_after_upgrade` | Each is in the README |
+| `old_gate_cannot_override_lost_witnesses`, also with `remedy` | In the README. After the gate's upgrade, the release is delivered |
+| `buffer_gradient_is_confirmed_and_skipped scalar` | The writer confirms a scalar for a declared tensor, which is now in the README. With `ambiguous_rows = "never"`, the day is held back |
+| `lost_witnesses_revive_abandoned_tree`, `dropped_site_blocks_version_listing` | In the README at `c1ab85b0` |
+| `table_of_json_bytes_holds_day` | Fixed since. It passes at `c1ab85b0` |
+| `arrow_row_check_requests_each_batch parquet` | Now in the README. It takes 37.5 s instead of 1.7 s, for requests that [the manual](../docs/outcome-files.md#repeated-rows) states |
+| `omitted_payload_is_reported_delivered restore` | No bug: its precondition, an omitted payload, no longer arises. The restore loses an erasure that was never acknowledged, so the payload leaves afterwards, and the reports rightly say `delivered` |
+| `refill_after_erasure_blocks_gate_backup` | In the README. Adapted, it renames the archive, and passes |
+| `reseal_omits_late_copied_parts`, `refused_write_of_old_agent_is_sealed` | The plain second seal is now refused. Adapted, they use `--files-from`, as the error says, and pass |
+| `thief_announcement_blocks_leak_response key` | Adapted, it revokes the operator's certificate last, as the manual says, and passes |
+| `upgrade_omits_owner_revocation_file` | `site doctor` now fails without the upgrade step. Adapted, it runs `roster write-serials` and copies the files first, and passes |
+
+## The final load check
+
+An independent tester (a model) ran two sites with adapters on real processes under random faults. The checker excuses nothing. It now reads a null `duplicate` as unknown, and accepts that audits of 0.5.0 lack the newer fields.
+**No run noised a release twice, exceeded a cap, forked a log or merged a release twice. Every run in the tables had findings.**
+
+| Commit | Runs | Releases | Faults | `policy erase` | Restores of a gate, a shard and the model log |
+| --- | --- | --- | --- | --- | --- |
+| `4d08f7bf` | 13 | 3,187 | 1,099 | 82 | 44, 17, 7 |
+| `c1ab85b0` | 3 | 758 | 232 | 17 | 8, 6, 3 |
+| Upgrades from 0.5.0: two to `dbe68a10`, one to each commit above | 4 | 1,356 | 437 | 39 | 6, 0, 0 |
+
+Both sites moved in every run. The first series had 9 successor logs and 20 power losses. Three runs at `c1ab85b0` had a lifetime cap, which refused releases in one. In the first series, only one call asked for such a cap. One earlier load, at `dbe68a10`, had no finding.
+
+Each count is of findings in the 16 loads, with the runs in brackets. A script compared the first three kinds with the faults and the traffic, and the tester read the records of the others.
+
+| Finding | Count | Verdict |
+| --- | --- | --- |
+| An erased file is logged as lost | 68 (11) | The known issue of a gate's refill and `payload-lost` |
+| A delivered and then erased release is `unconfirmed`, after a sender's journal was lost | 101 (15) | Documented, and in that known issue |
+| The same with intact journals | 3 (3) | Documented. Twice no next upload preceded the end of retention. Once a new auditor read a site that had moved |
+| Unerased files are lost | 6 (1) | Beyond the loss bound: the shard and, 7 s later, the gate were restored from backups. The log shows the loss |
+| `gate recover` exits with 2 after a power loss, and its site then sends no day | 7 (1) | **New bug,** below. The load repeats the command only after 75 |
+| An audit shows `no-receipt` for entries that left as it began | 6 (1) | As the manual defines that state, and the next audit has the sends. The cause was not traced |
+| `delivered_at` moves by 1 s | 1 (1) | Probably a replaced provisional receipt, which [release-states.md](release-states.md) admits and the manual does not |
+| A chunk leaves 1.7 s after its retention ended | 1 (1) | An open lead. Another replica repeated a request that was first sent before midnight, and the gate checks once for each call. Not reproduced |
+
+### Upgrades
+
+Each run upgraded the vendor and then the sites, one node at a time, and one site stayed on 0.5.0 for over half of the run. **No step of the manual was missing or wrong,** and every final audit was proven.
+Separate runs passed the steps for a pending move, a removed site and a revoked owner's certificate. The steps for balancers, quotas, recipes, byte caps, alerts and standard witnesses were not run.
+`site doctor` failed in 3 of 8 calls, each time for a node that a fault had cut off.
+
+| Finding | Count | Verdict |
+| --- | --- | --- |
+| An erased release is `unconfirmed` | 564 | Documented. In 436, an audit of 0.5.0 had said `delivered` |
+| A time that an audit of 0.5.0 gave changes, or becomes null | 146 | Documented: 0.6.0 dates a file by the send journals. In the traced run, those of unerased files returned once every journal was read |
+| An erased file is logged as lost | 27 | The known issue above |
+| A program of 0.5.0 says `lost` or `mirror-behind`, or its bundle says `no-receipt` for `sent` | 12 | Only programs of 0.5.0 did |
+| A gate sends `/v1/add-erasure` | 7 | Documented for 0.5.0 |
+| A call never ends | 1 | The harness closed that client to upgrade it |
+
+### New bugs
+
+All four are minor, leak nothing, repeat on real processes, and pass without their triggers. They came from the load, and from directed runs of the last fixes.
+
+| Bug | State at `c1ab85b0` |
+| --- | --- |
+| If restored replicas reboot during `gate recover`, it exits with 2 instead of 75, and reports a second restore. Releases stay pending until it is repeated | Open, and [fixed afterwards](bugs/reboot_during_recovery_exits_with_2.md) |
+| If two of four witnesses are lost, `gate recover --skip-lost-witnesses` starts a successor for another one's abandoned tree, although the shard has every entry | Open |
+| After `vendor rotate-key --drop-unregistered`, `model show --releases` and `stats export --allow-partial` refuse a version that used the dropped site, and advise a command that changes nothing | Open |
+| `write_table` confirmed a declared column of JSON in bytes, which held the day back | Fixed by `e30addd2` |

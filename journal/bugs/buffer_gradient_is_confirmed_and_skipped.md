@@ -11,3 +11,5 @@
 **Test.** `test_writer_refuses_a_part_whose_declared_tensors_are_buffers`, which fails without the fix.
 
 **Cost.** None.
+
+**Open.** The release check found that a number in place of a declared tensor is still confirmed and skipped. No fix was tried. `test_writer_refuses_a_number_for_a_declared_tensor` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** After a catalog's address changes, a repeated import of an earlier day exits with 2, as with PostgreSQL. A file without the digest is still replaced from any catalog of that name. Catalogs that differ only in credentials, a driver's variables, or the working directory of a relative SQLite path count as one.
 
 **Test.** `integration/test_outcome_import.py`: `test_catalog_address_is_part_of_the_source`, `test_catalog_import_is_repeatable` and `test_catalog_digest_covers_only_the_address`. The first used to replace `load_catalog` with a mock, which bypassed the configuration. It now runs the command with each address, and requires exit code 2 too.
+
+An independent tester (a model) found that adding `client.region` to an SQL catalog also counts as another address, so a repeated import then exits with 2.

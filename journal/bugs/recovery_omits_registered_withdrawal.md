@@ -12,6 +12,6 @@ The recovery does not repeat the withdrawal itself. The model log stores the ran
 
 **Cost.** Two more requests to the model log in each recovery, and one read of the gate's log if a withdrawal is unread. A false list stops releases until `policy resume`. The gate still sends those windows if the owner resumes without the repetition, or if the comparison did not run: after `--skip-model-log`, without the auditor's key, or after a failed request, which is a warning so that a model log of 0.5.0 blocks no recovery. Merges defer the site in those cases.
 
-Beside a model log of 0.5.0, which is not the order of an upgrade, the command retries for a quarter of its timeout before it warns. An independent tester (a model) measured 15.7 s against 0.7 s.
+A model log of 0.5.0 [delays the command](old_model_log_delays_recovery.md).
 
 **Test.** `simulation/test_registered_withdrawals.py`. Its release before the recovery is expected to fail. A second model found the moved test, and that of [the catalog's address](import_origin_omits_catalog_address.md), stricter than their former forms.

@@ -60,3 +60,15 @@ def test_model_log_without_the_endpoint_blocks_no_recovery(simulation: Simulatio
 def test_gate_sends_no_withdrawn_window_before_its_recovery(simulation: Simulation) -> None:
     exit_code = actions.release_window(simulation, "0").exit_code
     require_promise(exit_code != 0, "a withdrawn window was delivered")
+
+
+@mark_known_issue("the signed client repeats a request that gets an unsigned 404")
+@run_check_after("release 2")
+def test_model_log_without_the_endpoint_delays_no_recovery(simulation: Simulation) -> None:
+    start_seconds = simulation.runner.loop.time()
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        endpoint = dataclasses.replace(READ_SITE_WITHDRAWALS, path="/v1/unknown")
+        monkeypatch.setattr(lost_withdrawals, "READ_SITE_WITHDRAWALS", endpoint)
+        assert actions.recover_gate(simulation).exit_code == 0
+    seconds = simulation.runner.loop.time() - start_seconds
+    require_promise(seconds < 5, f"the recovery took {seconds:.1f} virtual seconds")

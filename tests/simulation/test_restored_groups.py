@@ -2,12 +2,14 @@
 
 import json
 import shutil
+from unittest import mock
 
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.recovery import PendingRestore
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.period import convert_to_date
 from egressgate.privacy.plan import decode_plan
@@ -67,6 +69,16 @@ def test_owner_stops_a_gate_that_waits_for_its_recovery(simulation: Simulation) 
     assert actions.recover_gate(simulation).output["is_stopped"]
     assert actions.resume_releases(simulation).exit_code == 0
     assert actions.release_window(simulation, "0").exit_code == 0
+
+
+@run_check_after("deploy node-backup; backup a; restore a gate")
+def test_recovery_exits_with_75_if_the_restore_id_changes(simulation: Simulation) -> None:
+    former_restore = PendingRestore(restore_id=bytes(16))
+    with mock.patch("egressgate.owner.client.fetch_pending_restore", return_value=former_restore):
+        result = actions.recover_gate(simulation)
+    assert result.exit_code == 75 and "run the command again" in str(result), result
+    assert_release_waits_for_recovery(simulation)
+    assert actions.recover_gate(simulation).exit_code == 0
 
 
 @pytest.mark.parametrize("member_index", range(3))

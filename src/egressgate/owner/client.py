@@ -336,7 +336,10 @@ class Owner(LogClient):
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
             uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
             if pending_restore is not None and not (merged_reason or uncounted_reason):
-                await session.call_endpoint(FINISH_RECOVERY, pending_restore)
+                try:
+                    await session.call_endpoint(FINISH_RECOVERY, pending_restore)
+                except ConflictError as error:  # Another run can finish the recovery.
+                    raise UnavailableError(str(error)) from error
                 await submit_deferred_budget(session)
             progress = await wait_for_copies(session)
             return msgspec.structs.replace(

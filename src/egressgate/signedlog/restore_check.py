@@ -134,7 +134,9 @@ class RestoreCheck:
     async def finish_recovery(self, message: PendingRestore, _: Request) -> Empty:
         if (restore := await self._find_pending_restore()) is not None:
             if restore.restore_id != message.restore_id:
-                raise ConflictError("the replicas were restored during the recovery; run the command again")
+                raise ConflictError(
+                    "the replicas were restored or rebooted during the recovery; run the command again"
+                )
             await self.commit_recovery()
         return Empty()
 

@@ -861,6 +861,31 @@ def test_search_for_repetitions_makes_no_request_for_each_arrow_batch(tmp_path: 
     assert len(requests) < 400
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/arrow_row_check_requests_each_batch.md"
+)
+def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Path) -> None:
+    (tmp_path / "bucket").mkdir()
+    table = pa.table({"unit": range(200_000)})
+    pq.write_table(table, tmp_path / "bucket/a.parquet", row_group_size=2000)
+    requests, options = list[StoreRequest](), ReadOptions(has_distinct_rows=True)
+    with serve_object_store(tmp_path, requests.append) as template:
+        files = find_outcome_files(template.format("bucket/a.parquet"))
+        compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
+    assert len(requests) < 100
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/buffer_gradient_is_confirmed_and_skipped.md",
+)
+def test_writer_refuses_a_number_for_a_declared_tensor(day: Path) -> None:
+    writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
+    with pytest.raises(InputError):
+        writer.write_rows([{"unit": "u", "x": dict.fromkeys(SHAPES, 1.0)}], table_name="g")
+
+
 JSON_TENSORS = {name: json.dumps(tensor.tolist()) for name, tensor in TENSORS.items()}
 
 
