@@ -19,7 +19,7 @@ from unittest import mock
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.replica_serials import refuse_replaced_replicas
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import UnavailableError
 from egressgate.gate.service import GateService
 from egressgate.transport.group_client import GroupClient

@@ -12,7 +12,7 @@ import pytest
 
 from egressgate.api import gate, model_log
 from egressgate.api.log import Bootstrap, RosterView
-from egressgate.api.replica_serials import SERIALS_FILE_NAME
+from egressgate.authorization.replica_serials import SERIALS_FILE_NAME
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.owner.files import read_json_file

@@ -6,8 +6,8 @@ import pytest
 
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.revocation import send_to_vendor
-from egressgate.api.link_confirmation import Confirmation, LinkConfirmer
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
+from egressgate.authorization.link_confirmation import Confirmation, LinkConfirmer
 from egressgate.ledger.chain import verify_chain
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import build_next_roster

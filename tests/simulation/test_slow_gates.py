@@ -10,7 +10,7 @@ from unittest import mock
 import pytest
 
 from egressgate.api import gate
-from egressgate.api.replica_serials import refuse_replaced_replicas
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity

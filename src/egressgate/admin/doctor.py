@@ -14,9 +14,9 @@ from egressgate.admin.doctor_checks import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.api import gate
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
-from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.sources.model_reader import get_model_witness_url
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, Trust, verify_chain

@@ -40,7 +40,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.vendor import READ_COMMITTED_CHAIN
-from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
+from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,

@@ -7,7 +7,7 @@ from typing import TypeVar
 from egressgate.api import vendor
 from egressgate.api.awaited_servers import call_log_endpoint
 from egressgate.api.log import Empty
-from egressgate.api.vouching import VouchedGroupClient
+from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.limits import MAX_FILE_CHUNK_COUNT

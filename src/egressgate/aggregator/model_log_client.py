@@ -26,9 +26,9 @@ from egressgate.api.merge_state import (
     RegisteredWithdrawal,
     WithdrawalRange,
 )
-from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.usage_evidence import UsageEvidence
-from egressgate.api.vouching import VouchedGroupClient
+from egressgate.authorization.replica_serials import ReplicaSerials
+from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import (
     FormatError,
     InputError,

@@ -14,7 +14,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.model_log_client import History, ModelLogClient
 from egressgate.aggregator.registry import load_enrolment_notes, load_enrolments
 from egressgate.aggregator.witness_reader import WitnessReader
-from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.authorization.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror

@@ -1,7 +1,8 @@
 """How a request names its log's roster chain, and how a server that lacks links of it gets them.
 
 A request names one link by its epoch and digest, and carries only the links after it. A server stores
-links only from `ADD_ROSTER` or from a log's entries. `api/link_confirmation.py` limits their authority.
+links only from `ADD_ROSTER` or from a log's entries. `authorization/link_confirmation.py` limits their
+authority.
 """
 
 import functools

@@ -16,7 +16,6 @@ from pathlib import Path
 
 import msgspec
 
-from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundles.records import FILES_BUNDLE_FORMAT, VerdictRecord
 from egressgate.audit.bundles.writer import BundleWriter
 from egressgate.audit.checks.arrivals import ArrivalRules
@@ -43,6 +42,7 @@ from egressgate.audit.sources.retired_gates import GateFindings
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
 from egressgate.audit.store import BUSY_TIMEOUT_SECONDS, AuditStore
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement

@@ -3,7 +3,7 @@
 from egressgate.api.gate import GET_DELIVERY, GET_ROSTER
 from egressgate.api.log import RosterView
 from egressgate.api.node_status import READ_BUILD_INFO
-from egressgate.api.replica_serials import check_replica_serial
+from egressgate.authorization.replica_serials import check_replica_serial
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.periods import GateLog

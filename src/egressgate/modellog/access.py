@@ -7,9 +7,9 @@ old disk, so it serves the operator only once it leads a complete log, or has as
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD
-from egressgate.api.replica_serials import check_replica_serial
 from egressgate.api.rosters import ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES, READ_COMMITTED_CHAIN, RECOVER_MODEL_LOG
+from egressgate.authorization.replica_serials import check_replica_serial
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.revocation import check_client_serial

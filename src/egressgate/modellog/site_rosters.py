@@ -3,7 +3,7 @@
 It has three sources: the links that the site has sent, which are replicated settings; the site's shard; and
 the last merge. A rotated owner key can sign a second branch, so the last two overrule the first.
 After a restore of the shard, its branch overrules that of the merge. No shard overrules a known first
-enrolment, and any later link needs the rule of `api/link_confirmation.py`.
+enrolment, and any later link needs the rule of `authorization/link_confirmation.py`.
 """
 
 import asyncio
@@ -12,12 +12,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from egressgate.api.admission import SiteAdmission
-from egressgate.api.link_confirmation import LinkConfirmer
 from egressgate.api.log import Empty
-from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.api.rosters import CONFIRMATION_ADVICE, ChainRequest
 from egressgate.api.witness import KnownCheckpoints, LogQuery
+from egressgate.authorization.admission import SiteAdmission
+from egressgate.authorization.link_confirmation import LinkConfirmer
+from egressgate.authorization.missed_revocations import MissedRevocations
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain

@@ -17,8 +17,8 @@ from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.recovery import FINISH_RECOVERY
-from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import GET_STOP, StopReply
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import (
     ConflictError,
     EgressGateError,

@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.log import Bootstrap
-from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.authorization.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import InputError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain

@@ -28,9 +28,9 @@ from egressgate.api.gate import (
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
 from egressgate.api.recovery import READ_PENDING_RESTORE, RESTORED_REASON
-from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
-from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
+from egressgate.authorization.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,

@@ -24,6 +24,7 @@ from egressgate.releaser.options import (
 from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
 from egressgate.releaser.readers.segments import list_segments, read_segments
+from egressgate.releaser.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -48,7 +49,6 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
 from egressgate.releaser.sums.passes import Sums, sum_rows
-from egressgate.releaser.sums.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.sums.resources import (
     choose_thread_count,
     divide_memory,
@@ -56,7 +56,7 @@ from egressgate.releaser.sums.resources import (
     estimate_row_memory,
 )
 from egressgate.releaser.sums.units import NestedUnitTracker, find_mixed_format_units
-from egressgate.releaser.sums.wide_passes import WideTable, index_units, sum_wide_rows
+from egressgate.releaser.wide_passes import WideTable, index_units, sum_wide_rows
 
 _TABLE_COUNT_FIELDS = (
     "file_count",

@@ -5,7 +5,6 @@ from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
-from egressgate.api.admission import SiteAdmission
 from egressgate.api.erasure import (
     ADD_ERASURE,
     ADD_ERASURE_PROOF,
@@ -20,6 +19,7 @@ from egressgate.api.expiry import ADD_MERGED_HEADS, ExpirySettings, MergedHeads
 from egressgate.api.log import Empty
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.authorization.admission import SiteAdmission
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Erase

@@ -1,10 +1,10 @@
-"""Applies `api/link_confirmation.py` to a shard's requests. Delivered entries can prove a link too."""
+"""Applies `authorization/link_confirmation.py` to a shard. Delivered entries can prove a link too."""
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from egressgate.api.link_confirmation import Confirmation, LinkConfirmer, get_confirmation_advice
 from egressgate.api.shard import Delivery
+from egressgate.authorization.link_confirmation import Confirmation, LinkConfirmer, get_confirmation_advice
 from egressgate.errors import AuthorizationError
 from egressgate.ledger.abandoned_branches import count_shared_links, find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, verify_chain

@@ -8,10 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from egressgate.api import shard
-from egressgate.api.admission import SiteAdmission
-from egressgate.api.link_confirmation import get_confirmation_advice
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
-from egressgate.api.missed_revocations import MissedRevocations
 from egressgate.api.payloads import Chunks, MissingChunks
 from egressgate.api.rosters import ADD_ROSTER, MAX_SUFFIX_LINK_COUNT, ChainRequest
 from egressgate.api.witness import (
@@ -23,6 +20,9 @@ from egressgate.api.witness import (
     LogQueryBatch,
     build_reply_batch,
 )
+from egressgate.authorization.admission import SiteAdmission
+from egressgate.authorization.link_confirmation import get_confirmation_advice
+from egressgate.authorization.missed_revocations import MissedRevocations
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,

@@ -2,10 +2,10 @@
 
 from collections.abc import Awaitable, Callable
 
-from egressgate.api.admission import SiteAdmission
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, CONFIRM_USAGE, ClaimsReply, ModelClaimsRequest
 from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.authorization.admission import SiteAdmission
 from egressgate.errors import AuthorizationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.lineage.usage_claims import UsageClaim, UsageConfirmation

@@ -15,8 +15,8 @@ import msgspec
 
 from egressgate.api.log import LEADER_HEADER
 from egressgate.api.policy_version import POLICY_VERSION_HEADER
-from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.api.stop import STOP
+from egressgate.authorization.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica

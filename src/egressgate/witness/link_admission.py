@@ -12,8 +12,8 @@ import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from egressgate.api.link_confirmation import LinkConfirmer, get_confirmation_advice
 from egressgate.api.witness import KnownCheckpoints
+from egressgate.authorization.link_confirmation import LinkConfirmer, get_confirmation_advice
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import count_shared_links
 from egressgate.ledger.chain import RosterChain

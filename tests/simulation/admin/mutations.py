@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 from msgspec.structs import replace
 
 from egressgate.admin import roster_changes
-from egressgate.api.missed_revocations import MissedRevocations
+from egressgate.authorization.missed_revocations import MissedRevocations
 from egressgate.gate import late_entries, successor
 from egressgate.gate import recovery as gate_recovery
 from egressgate.ledger import site_ledger

@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import model_log, shard, witness
-from egressgate.api.admission import SiteAdmission
+from egressgate.authorization.admission import SiteAdmission
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
-from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
+from egressgate.authorization.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.noise_supply import NoiseSupply

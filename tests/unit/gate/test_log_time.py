@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.stop import STOP
-from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
+from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY

@@ -95,7 +95,7 @@ def test_register_that_is_replaced_while_it_is_read_is_read_again(
 
     register = write_table(tmp_path / "register.csv", {"unit": ["a"]})
     path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})
-    monkeypatch.setattr("egressgate.releaser.sums.register.find_outcome_files", list_and_replace)
+    monkeypatch.setattr("egressgate.releaser.register.find_outcome_files", list_and_replace)
     assert compute_totals(PLAN, path, unit_register=register).diagnostics.queries["q"].unit_count == 2
 
 
@@ -106,7 +106,7 @@ def test_cancelled_reading_does_not_load_the_register(tmp_path: Path, digest: st
     options, cancellation = ReadOptions(unit_register=tmp_path), threading.Event()
     cancellation.set()
     with (
-        mock.patch("egressgate.releaser.sums.register.build_hash_set", side_effect=AssertionError),
+        mock.patch("egressgate.releaser.register.build_hash_set", side_effect=AssertionError),
         pytest.raises(UnavailableError, match="cancelled"),
     ):
         compute_file_totals(encode_plan(PLAN), FileListing(), cancellation=cancellation, options=options)

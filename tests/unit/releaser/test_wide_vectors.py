@@ -120,7 +120,7 @@ def test_totals_and_diagnostics_equal_those_of_the_kernel(tmp_path: Path, seed: 
     assert bool(expected.diagnostics.duplicate_row_count) == bool(options["row_id_column"])
     with set_min_wide_length(2):
         assert compute_totals(plan, day, thread_count=1 + seed % 3, **options) == expected
-        with mock.patch("egressgate.releaser.sums.wide_passes._divide_memory", return_value=(2, seed * 2000)):
+        with mock.patch("egressgate.releaser.wide_passes._divide_memory", return_value=(2, seed * 2000)):
             assert compute_totals(plan, day, thread_count=2, **options) == expected
 
 
@@ -242,7 +242,7 @@ def test_deferred_units_are_read_again_by_position(
     else:
         pq.write_table(table, tmp_path / "a.parquet", **options)
     with (
-        mock.patch("egressgate.releaser.sums.wide_passes._divide_memory", return_value=(2, 100_000)),
+        mock.patch("egressgate.releaser.wide_passes._divide_memory", return_value=(2, 100_000)),
         mock.patch(
             "egressgate.releaser.readers.cell_reader.Workers", side_effect=AssertionError("a whole pass")
         ),
@@ -265,7 +265,7 @@ def test_deferred_cells_of_a_text_file_are_read_again_by_offset(tmp_path: Path, 
     path = write_table(tmp_path / f"a.{suffix}", {"unit": units, "x": [None, *cells]})
     path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))
     with (
-        mock.patch("egressgate.releaser.sums.wide_passes._divide_memory", return_value=(2, 300_000)),
+        mock.patch("egressgate.releaser.wide_passes._divide_memory", return_value=(2, 300_000)),
         mock.patch(
             "egressgate.releaser.readers.cell_reader.Workers", side_effect=AssertionError("a whole pass")
         ),

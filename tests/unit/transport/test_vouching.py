@@ -12,11 +12,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from egressgate.api import replica_serials
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty, RosterView
-from egressgate.api.replica_serials import ReplicaSerials
-from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
+from egressgate.authorization import replica_serials
+from egressgate.authorization.replica_serials import ReplicaSerials
+from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,

@@ -17,8 +17,8 @@ from egressgate.api.roster_proof import (
     needs_shard_report,
 )
 from egressgate.api.shard import READ_MIRROR_HEAD
-from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
+from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.keys import parse_verifier_key

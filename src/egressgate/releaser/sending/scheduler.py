@@ -18,8 +18,8 @@ from pathlib import Path
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
 from egressgate.api.policy_version import pin_policy
-from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.api.withdrawals import CADENCE_REASON_PREFIX, WITHDRAWN_REASON_PREFIX
+from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger.cadence import is_due
 from egressgate.ledger.canonical import compute_digest
@@ -29,6 +29,7 @@ from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, MIN_MEMORY_LIMIT_MIB, ReadOptions
+from egressgate.releaser.register import is_current_entry, list_register_entries
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
 from egressgate.releaser.sending.estimates import estimate_charges
@@ -50,7 +51,6 @@ from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 from egressgate.releaser.sources.schema_checks import refuse_inferred_sizes
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sources.table_paths import find_table_name
-from egressgate.releaser.sums.register import is_current_entry, list_register_entries
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2

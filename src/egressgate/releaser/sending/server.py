@@ -10,7 +10,7 @@ from pathlib import Path
 
 import uvloop
 
-from egressgate.api.replica_serials import get_serials_file
+from egressgate.authorization.replica_serials import get_serials_file
 from egressgate.errors import InputError
 from egressgate.node.logs import configure_logging, log_version
 from egressgate.node.monitoring import create_monitoring_router

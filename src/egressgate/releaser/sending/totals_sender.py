@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api.gate import RELEASE, ReleaseReply, ReleaseRequest, TotalsUpload
 from egressgate.api.gate_files import UPLOAD_TOTALS, TotalsChunks
-from egressgate.api.vouching import VouchedGroupClient
+from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import FormatError, NotFoundError, UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks

@@ -9,8 +9,8 @@ import contextlib
 import math
 from typing import Literal, TypeGuard
 
-from egressgate.api.link_confirmation import LinkConfirmer, is_queried
 from egressgate.api.witness import READ_CLOSURE, LogQuery
+from egressgate.authorization.link_confirmation import LinkConfirmer, is_queried
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.chain import RosterChain, verify_chain

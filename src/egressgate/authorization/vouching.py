@@ -16,13 +16,13 @@ from http import HTTPStatus
 from typing import Any
 
 from egressgate.api.log import LEADER_HEADER, RosterView
-from egressgate.api.replica_serials import (
+from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials
+from egressgate.authorization.replica_serials import (
     ReplicaSerials,
     SerialCheckingClient,
     ServerCheckingClient,
     parse_member_id,
 )
-from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
 from egressgate.node.waiting import ChangeSignal

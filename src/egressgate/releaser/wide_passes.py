@@ -23,7 +23,7 @@ from egressgate.releaser.sums.layout import CompiledQuery, Layout
 from egressgate.releaser.sums.part_hashing import PartDigests
 from egressgate.releaser.sums.passes import ReadBatches, Sums, sum_rows
 from egressgate.releaser.sums.unit_sums import UnitClipper, WideTotals
-from egressgate.releaser.sums.wide_accumulator import WideAccumulator
+from egressgate.releaser.wide_accumulator import WideAccumulator
 
 _KEY_SIZE_BYTES = 16  # A row has an identity key and a content key; see native/row_keys.h.
 _NARROW_SUMS_RATIO = 0.125
