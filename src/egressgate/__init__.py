@@ -1,3 +1,3 @@
 """A replicated egress gate that budgets, noises, logs and proves every release of private data."""
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
