@@ -12,13 +12,18 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import run_with_background_tasks
 from egressgate.shard.access import ShardAccess
+from egressgate.shard.chunk_endpoints import ChunkEndpoints
+from egressgate.shard.delivery_endpoints import DeliveryEndpoints
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
+from egressgate.shard.mirror_heads import MirrorHeads
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
+from egressgate.shard.read_endpoints import ReadEndpoints
 from egressgate.shard.removed_sites import enforce_removals_forever, find_site_removal
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
-from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.shard.roster_endpoints import RosterEndpoints
+from egressgate.shard.site_access import SiteAccess
 from egressgate.shard.usage_endpoints import UsageEndpoints
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
@@ -34,8 +39,13 @@ class ShardService:
         self._router.add_endpoint(READ_RESTORE_TIME, self._read_restore_time, OPERATOR_ROLES)
         self._router.add_endpoint(READ_CLOSURE, self._read_closure, None)
         self._retention = RetentionClock(self.replica)
-        self._sites = SiteEndpoints(self.replica, self._retention)
-        self._sites.add_routes(self._router)
+        self._sites = SiteAccess(self.replica, self._retention)
+        heads = MirrorHeads(self.replica, self._sites)
+        self._deliveries = DeliveryEndpoints(self.replica, self._sites, heads)
+        self._deliveries.add_routes(self._router)
+        RosterEndpoints(self.replica, self._sites).add_routes(self._router)
+        ReadEndpoints(self.replica, self._sites, heads).add_routes(self._router)
+        ChunkEndpoints(self.replica, self._sites, heads).add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)
         self._access = ShardAccess(self.replica)
         self._access.add_routes(self._router)
@@ -87,6 +97,6 @@ class ShardService:
 
     def collect_metrics(self) -> Mapping[str, float]:
         return self.replica.collect_metrics() | {
-            "shard_deliveries_total": self._sites.delivery_count,
+            "shard_deliveries_total": self._deliveries.delivery_count,
             "shard_missing_sites": self._missing_sites.site_count,
         }

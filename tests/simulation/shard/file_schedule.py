@@ -12,7 +12,7 @@ from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.statement import parse_statement
 from egressgate.shard import file_quorum
-from egressgate.shard.site_endpoints import SiteEndpoints, _AuthorizedRead
+from egressgate.shard.site_access import AuthorizedRead, SiteAccess
 from egressgate.shard.snapshot import Snapshot
 from tests.simulation.mutation_registry import MutationRegistry
 from tests.simulation.nemesis import Nemesis
@@ -167,19 +167,19 @@ def run_file_seed(seed: int) -> RunSummary:
 
 MUTATIONS = MutationRegistry()
 _select_sizes = file_quorum.select_sizes
-_read_mirror = SiteEndpoints._read_mirror
+_authorize_read = SiteAccess.authorize_read
 
 
-async def read_own_mirror_for_chunks(endpoints: SiteEndpoints, request, signer, **options) -> _AuthorizedRead:
+async def read_own_mirror_for_chunks(access: SiteAccess, request, signer, **options) -> AuthorizedRead:
     if not isinstance(request, shard.ChunkDelivery):
-        return await _read_mirror(endpoints, request, signer, **options)
-    endpoints._replica.log.require_loaded()
+        return await _authorize_read(access, request, signer, **options)
+    access._replica.log.require_loaded()
     chain = verify_chain(request.roster_notes)
-    snapshot = endpoints._store.get_snapshot(chain.enrolment.origin)
-    return _AuthorizedRead(snapshot, snapshot.find_mirror(chain.roster.origin), chain, (), True)
+    snapshot = access._store.get_snapshot(chain.enrolment.origin)
+    return AuthorizedRead(snapshot, snapshot.find_mirror(chain.roster.origin), chain, (), True)
 
 
-MUTATIONS.add_mutation("chunks-before-entry", (SiteEndpoints, "_read_mirror", read_own_mirror_for_chunks))
+MUTATIONS.add_mutation("chunks-before-entry", (SiteAccess, "authorize_read", read_own_mirror_for_chunks))
 MUTATIONS.add_mutation(
     "receipt-without-file", (file_quorum, "select_sizes", lambda votes, _: _select_sizes(votes, 1))
 )

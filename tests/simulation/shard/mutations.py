@@ -12,7 +12,7 @@ from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import DropBranch
 from egressgate.shard.replica import ShardReplica
-from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.shard.site_access import SiteAccess
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.verification import Verification
 from tests.simulation.mutation_registry import MutationRegistry
@@ -22,7 +22,7 @@ _confirm_state = ShardReplica.confirm_state
 _answer_offer = Exchanger.answer_offer
 _find_majority = quorum._Round._find_majority
 _drop_minority_branches = quorum._Round.drop_minority_branches
-_confirm_site = SiteEndpoints._confirm_site
+_confirm_site = SiteAccess.confirm_site
 _record_listing = Verification.record_listing
 
 
@@ -71,12 +71,12 @@ def drop_any_diverged_branch(attempt: quorum._Round) -> bool:
 
 
 async def confirm_with_stale_chain(
-    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None, *args: bool, **kwargs: bool
+    access: SiteAccess, notes: RosterNotes, record: bytes | None, *args: bool, **kwargs: bool
 ) -> tuple[Snapshot, RosterChain]:
-    chain = endpoints._select_chain(
-        notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin), *args, **kwargs
+    chain = access.select_chain(
+        notes, access._store.get_snapshot(verify_chain(notes).enrolment.origin), *args, **kwargs
     )
-    return (await _confirm_site(endpoints, notes, record, *args, **kwargs))[0], chain
+    return (await _confirm_site(access, notes, record, *args, **kwargs))[0], chain
 
 
 def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
@@ -111,7 +111,7 @@ MUTATIONS.add_mutation(
     "shard-drops-branch-without-majority", (quorum._Round, "drop_minority_branches", drop_any_diverged_branch)
 )
 MUTATIONS.add_mutation(
-    "shard-authorises-by-stale-roster", (SiteEndpoints, "_confirm_site", confirm_with_stale_chain)
+    "shard-authorises-by-stale-roster", (SiteAccess, "confirm_site", confirm_with_stale_chain)
 )
 MUTATIONS.add_mutation(
     "shard-without-repair", (repair.Repairer, "_exchange_differences", lambda _: asyncio.sleep(0))

@@ -20,11 +20,11 @@ from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.shard import replica
+from egressgate.shard.chunk_endpoints import ChunkEndpoints
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
-from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.shard.site_status import build_window_status
 from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
@@ -244,7 +244,7 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
         chunk = payload[file.locate_chunks(range(start, start + 1))]
         with (
             mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
-            mock.patch.object(SiteEndpoints, "_read_completed_head", return_value=None),
+            mock.patch.object(ChunkEndpoints, "_read_completed_head", return_value=None),
         ):
             await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
     files = vendor.shards[0][0].drive.files

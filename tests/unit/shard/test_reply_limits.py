@@ -10,7 +10,7 @@ from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
 from egressgate.api import vendor as vendor_api
 from egressgate.errors import VerificationError
-from egressgate.shard import operator_endpoints, site_endpoints
+from egressgate.shard import delivery_endpoints, operator_endpoints
 from egressgate.shard.access import VENDOR_CHAIN_KEY
 from egressgate.shard.quorum import DivergedError
 from egressgate.shard.replica import ShardReplica
@@ -67,7 +67,7 @@ async def test_long_roster_chains_are_refused_and_hide_no_other_site(vendor):
     assert [log.origin for log in reply.logs] == origins[1:]
     site.start_successor()
     with (
-        mock.patch.object(site_endpoints, "MAX_SITE_CHAIN_BYTES", max_size_bytes),
+        mock.patch.object(delivery_endpoints, "MAX_SITE_CHAIN_BYTES", max_size_bytes),
         pytest.raises(VerificationError, match="roster-size"),
     ):
         await vendor.deliver_log(site)
