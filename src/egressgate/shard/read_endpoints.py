@@ -19,7 +19,7 @@ from egressgate.tlog.note import parse_note
 from egressgate.transport.router import Router
 
 
-class ReadEndpoints:
+class MirrorReadEndpoints:
     def __init__(self, replica: ShardReplica, access: SiteAccess, heads: MirrorHeads) -> None:
         self._replica = replica
         self._store = replica.store

@@ -18,7 +18,7 @@ from egressgate.shard.erasure_endpoints import ErasureEndpoints
 from egressgate.shard.mirror_heads import MirrorHeads
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
-from egressgate.shard.read_endpoints import ReadEndpoints
+from egressgate.shard.read_endpoints import MirrorReadEndpoints
 from egressgate.shard.removed_sites import enforce_removals_forever, find_site_removal
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
@@ -44,7 +44,7 @@ class ShardService:
         self._deliveries = DeliveryEndpoints(self.replica, self._sites, heads)
         self._deliveries.add_routes(self._router)
         RosterEndpoints(self.replica, self._sites).add_routes(self._router)
-        ReadEndpoints(self.replica, self._sites, heads).add_routes(self._router)
+        MirrorReadEndpoints(self.replica, self._sites, heads).add_routes(self._router)
         ChunkEndpoints(self.replica, self._sites, heads).add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)
         self._access = ShardAccess(self.replica)
