@@ -24,6 +24,9 @@ from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, run_c
 from tests.support.site_log import WEEKLY_PLAN_TOML
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
+RELEASE_NAMES = ["release-0.3.0", "release-0.4.0", "release-0.5.0", "release-0.6.0"]
+RECOVERED_NAMES = [f"{name}-recovered" for name in RELEASE_NAMES[1:]]
+ADAPTER_NAMES = [f"{name}-adapter" for name in RELEASE_NAMES[2:]]
 
 
 def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
@@ -39,11 +42,12 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 
 
-@pytest.fixture(params=["format-1", "format-2", "release-0.3.0", "release-0.4.0", "release-0.5.0"])
+@pytest.fixture(params=["format-1", "format-2", *RELEASE_NAMES])
 def stored_cluster(request, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "expected.json").read_text())
+    expected["predates_file_times"] = request.param < "release-0.6.0"
     adapt_to_this_machine(tmp_path, expected["runtime_root"])
     cluster = RunningCluster(tmp_path)
     cluster.set_clock(START_TIME + datetime.timedelta(hours=1))
@@ -69,12 +73,16 @@ def verify_stored_bundle(cluster: RunningCluster, expected: dict[str, Any]) -> d
     bundle_report = run_cli(
         "verify", cluster.directory / "bundle", "--trust", cluster.get_config("trust"), "--json"
     )
-    assert select_keys(bundle_report.json, fields) == clear_file_times(fields)
+    assert select_keys(bundle_report.json, fields) == clear_file_times(fields, expected)
     return fields
 
 
-def clear_file_times(fields: dict[str, Any], generation: int | None = None) -> dict[str, Any]:
-    """Only a send journal dates a file, and no stored bundle has one. `generation` defaults to all."""
+def clear_file_times(
+    fields: dict[str, Any], expected: dict[str, Any], generation: int | None = None
+) -> dict[str, Any]:
+    """Only a send journal dates a file, and no bundle before 0.6.0 has one. `generation` defaults to all."""
+    if not expected["predates_file_times"]:
+        return fields
     rows = [
         row | {"delivered_at": None}
         if row.get("is_payload_verified") is False and generation in (None, row["generation"])
@@ -164,16 +172,15 @@ def test_stored_log_moves_to_format_3_without_one_shard_member(stored_cluster):
     assert "stop" in changes and changes[-1] == "resume"
 
 
-@pytest.mark.parametrize(
-    "stored_cluster", ["release-0.4.0-recovered", "release-0.5.0-recovered"], indirect=True
-)
+@pytest.mark.parametrize("stored_cluster", RECOVERED_NAMES, indirect=True)
 def test_stored_successor_with_wide_releases_continues_on_its_new_shard(stored_cluster):
     cluster, expected = stored_cluster
     cluster.set_clock(NEXT_PERIOD_TIME + datetime.timedelta(hours=1))
     fields = verify_stored_bundle(cluster, expected)
     cluster.restart_nodes()
     # The restore that ended generation 0 has removed its journals.
-    assert select_keys(cluster.run_as("auditor", "audit"), fields) == clear_file_times(fields, generation=0)
+    audit = cluster.run_as("auditor", "audit")
+    assert select_keys(audit, fields) == clear_file_times(fields, expected, generation=0)
     for name in ("roster", "policy"):
         assert select_keys(cluster.run_as("owner", name, "show"), expected[name]) == expected[name]
 
@@ -210,7 +217,7 @@ def restore_stored_backups(cluster: RunningCluster, expected: dict[str, Any]) ->
 
 
 @pytest.mark.parametrize("uses_backups", [False, True])
-@pytest.mark.parametrize("stored_cluster", ["release-0.5.0-adapter"], indirect=True)
+@pytest.mark.parametrize("stored_cluster", ADAPTER_NAMES, indirect=True)
 def test_stored_payload_files_erasure_and_optimizer_state_continue(stored_cluster, uses_backups):
     cluster, expected = stored_cluster
     fields = verify_stored_bundle(cluster, expected)
@@ -237,7 +244,7 @@ def test_stored_payload_files_erasure_and_optimizer_state_continue(stored_cluste
     assert digests[1] == expected["model"]["model_sha256"]
 
 
-@pytest.mark.parametrize("stored_cluster", ["release-0.5.0-adapter"], indirect=True)
+@pytest.mark.parametrize("stored_cluster", ADAPTER_NAMES, indirect=True)
 def test_stored_tensor_part_has_the_totals_of_its_rows(stored_cluster):
     cluster, _ = stored_cluster
     plan = parse_plan_toml(ADAPTER_PLAN_TOML.encode())
