@@ -10,6 +10,9 @@ MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 MAX_RANGE_CHUNK_COUNT = 4
 # The body of a request with chunks. It is nginx's default limit.
 MAX_CHUNK_REQUEST_BYTES = 2**20
+# Of one request from a gate to its shard, which the gate sizes by the path. Its body also has a roster chain.
+MAX_DELIVERY_CHUNK_COUNT = 64
+MAX_DELIVERY_REQUEST_BYTES = MAX_DELIVERY_CHUNK_COUNT * CHUNK_SIZE_BYTES + 2**19
 # Of the items in one page of a list, so that the whole reply stays below that limit too.
 MAX_PAGE_BYTES = 512 * 2**10
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.

@@ -16,7 +16,12 @@ from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import (
+    CHUNK_SIZE_BYTES,
+    MAX_CHUNK_REQUEST_BYTES,
+    MAX_DELIVERY_CHUNK_COUNT,
+    MAX_DELIVERY_REQUEST_BYTES,
+)
 from egressgate.transport.rpc import Endpoint
 
 # A log admits nothing while 16 MiB await the witnesses, and its entries average more than 128 bytes.
@@ -83,7 +88,8 @@ class ChunkRequest(MirrorRequest, frozen=True, kw_only=True):
 
 
 class ChunkDelivery(ChunkRequest, frozen=True, kw_only=True):
-    data: ChunkData  # If it is empty, the request only asks for the missing chunks.
+    # If it is empty, the request only asks for the missing chunks.
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_DELIVERY_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
 
 
 class ChunkDeliveryReply(MissingChunks, frozen=True, kw_only=True, omit_defaults=True):
@@ -128,7 +134,7 @@ READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_RO
 # A shard that the site has left serves it too, to replica keys only.
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 # Replica keys only. NotFoundError unless a majority holds the leaf.
-DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, ChunkDeliveryReply, MAX_CHUNK_REQUEST_BYTES)
+DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, ChunkDeliveryReply, MAX_DELIVERY_REQUEST_BYTES)
 # The model log's replica keys only. The reply is empty once a majority has synced the file.
 STAGE_MODEL_CHUNKS = Endpoint(
     "/v1/stage-model-chunks", ModelChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES

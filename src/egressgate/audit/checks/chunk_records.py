@@ -6,7 +6,7 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Entry
-from egressgate.limits import MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
 
 
 def rebuild_chunk_request(
@@ -17,12 +17,14 @@ def rebuild_chunk_request(
     if file is None:
         raise VerificationError("journal", f"entry {record.leaf_index} has no file {record.file_index}")
     start, end = record.chunk_start or 0, record.chunk_end or 0
-    if not 0 <= start <= end <= min(file.chunk_count, start + MAX_RANGE_CHUNK_COUNT):
+    is_read = path == shard.READ_MIRROR_CHUNKS.path
+    max_length = MAX_RANGE_CHUNK_COUNT if is_read else MAX_DELIVERY_CHUNK_COUNT
+    if not 0 <= start <= end <= min(file.chunk_count, start + max_length):
         raise VerificationError(
             "journal", f"chunks {start} to {end} are no range of entry {record.leaf_index}"
         )
     generation, index, chunks = record.generation, record.leaf_index or 0, range(start, end)
-    if path == shard.READ_MIRROR_CHUNKS.path:
+    if is_read:
         return shard.MirrorChunksRequest(
             roster_notes=roster_notes, generation=generation, index=index, file_index=0, start=start, end=end
         )
