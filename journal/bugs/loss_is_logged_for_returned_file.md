@@ -8,6 +8,6 @@
 
 **Fix.** It looks for the file after that wait.
 
-**Test.** `unit/gate/test_file_readers.py`: `test_no_loss_is_logged_for_a_file_that_arrived_after_the_search`. It failed without the fix.
+**Test.** `unit/gate/test_file_statuses.py`: `test_no_loss_is_logged_for_a_file_that_arrived_after_the_search`. It failed without the fix.
 
 **Cost.** None.

@@ -76,7 +76,7 @@ def test_only_the_owners_certificate_submits_even_a_valid_command(cluster, role)
             cluster, get_tls(cluster, role), gate.SUBMIT_COMMAND, sign_command(cluster, Pause(), owner_key)
         )
     with pytest.raises(AuthorizationError, match="role owner"):
-        call_gate(cluster, get_tls(cluster, role), gate.RECOVER, log.Empty())
+        call_gate(cluster, get_tls(cluster, role), gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
 
 
 def test_releaser_cannot_read_the_log(cluster):

@@ -192,12 +192,11 @@ def test_audit_verifies_the_reads_under_a_superseded_branch_of_many_rosters(monk
     assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
 
 
-def test_audit_verifies_the_reads_of_a_branch_through_a_relay_of_0_5_0(monkeypatch):
+def test_audit_verifies_the_reads_of_a_branch_through_a_relay(monkeypatch):
     create_client, relay_ids = Outbound._create_note_client, []
 
     def create_relayed_client(outbound, via, note, description, earlier_notes=()):
-        outbound.can_relay_branches = lambda: False
-        if earlier_notes and via is None:
+        if earlier_notes and via is None and outbound._list_relay_ids():  # Only a leader has relays.
             relay_ids.append(via := outbound._list_relay_ids()[0])
         return create_client(outbound, via, note, description, earlier_notes)
 

@@ -5,11 +5,8 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from egressgate.api.gate import RECOVER
-from egressgate.api.log import Empty
 from egressgate.api.stop import STOP
 from egressgate.errors import UnavailableError, UpgradeNeededError
-from egressgate.gate.stop import STOP_FEATURE
 from egressgate.ledger.commands import ActivateFormat
 from egressgate.owner.recovery import recover_log, restore_stop_before_refill
 from egressgate.owner.stop import submit_stop
@@ -56,7 +53,7 @@ async def test_releaser_repeats_the_stop_while_a_replica_is_silent(site: Simulat
     await stop_releases(site)
     assert await release_window(site, releaser) == REFUSED
     await empty_gates_and_stop_follower(site)
-    await site.call_gate("owner", RECOVER, Empty())
+    await site.refill_log()
     assert await release_window(site, releaser) == REFUSED
 
 
@@ -92,7 +89,7 @@ def test_only_a_report_without_the_feature_demands_an_upgrade() -> None:
 
     async def handle_probe_by_version(self: FeatureNegotiator, *arguments) -> bytes:
         if self._replica.node.member_id == 2:
-            return msgspec.msgpack.encode([STOP_FEATURE])
+            return msgspec.msgpack.encode(["format-2"])
         return await handle_probe(self, *arguments)
 
     @simulate_site()

@@ -31,7 +31,6 @@ from egressgate.errors import (
     NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
@@ -275,13 +274,9 @@ async def _resolve_sites(session: Session, sites: Collection[str]) -> list[Enrol
 def _select_target_shards(
     shards: Sequence[Mirror], inventories: Mapping[str, vendor.Inventory], enrolments: Iterable[Enrolment]
 ) -> list[Mirror]:
-    """Return the shards of `enrolments`. Raise unless each can store a targeted proposal."""
+    """Return the shards of `enrolments`. Raise unless each has sent its inventory."""
     sites_by_shard = {each.mirror.shard: each.site for each in enrolments if each.mirror}
     for name, site in sites_by_shard.items():
         if name not in inventories:
             raise UnavailableError(f"nothing was proposed: {name}, the shard of {site}, is unreachable")
-        if not inventories[name].targeted:
-            raise UpgradeNeededError(
-                f"nothing was proposed: naming {site} needs every replica of {name} to be upgraded"
-            )
     return [each for each in shards if each.shard in sites_by_shard]

@@ -25,7 +25,7 @@ from egressgate.transport.rpc import Endpoint
 
 
 class ErasureNotice(MirrorRequest, frozen=True, kw_only=True):
-    """What a gate of 0.5.0 sends in place of an `ErasureProof`. Send journals still have records of it."""
+    """What a gate of 0.5.0 sent in place of an `ErasureProof`. Send journals still have records of it."""
 
     entry: bytes
     start_time: Timestamp
@@ -114,7 +114,7 @@ class MirrorSizes(Message, frozen=True, kw_only=True):
 
 # Replica keys only. Idempotent, and outside any quota. A majority has stored the policy by the reply.
 ADD_ERASURE_PROOF = Endpoint("/v1/add-erasure-proof", ErasureProof, Empty, MAX_ROSTER_CHAIN_BYTES)
-# It always fails with `UpgradeNeededError`.
+# No shard serves it. Audits check the records that gates of 0.5.0 journalled for it.
 ADD_ERASURE = Endpoint("/v1/add-erasure", ErasureNotice, Empty, MAX_ROSTER_CHAIN_BYTES)
 # Replica and auditor keys. It states what has been removed so far, and waits for no removal.
 READ_ERASURE = Endpoint("/v1/erasure", MirrorRequest, ErasureReply, MAX_ROSTER_CHAIN_BYTES)

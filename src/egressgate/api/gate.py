@@ -256,10 +256,6 @@ GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
 RECOVER_FROM_CHAIN = Endpoint(
     "/v1/recover-from-chain", ChainRecoveryRequest, ChainRecoveryReply, MAX_CHAIN_BYTES + 2**20
 )
-# The same, without the owner's copy of the chain.
-RECOVER = Endpoint("/v1/recover", Empty, RecoveryReply)
-# The same, without the copy of any shard that the site has left.
-RECOVER_WITHOUT_FORMER_SHARD = Endpoint("/v1/recover-without-former-shard", Empty, RecoveryReply)
 # Role owner. Leader only. Idempotent. The chain's last link starts the successor of a halted log.
 START_SUCCESSOR = Endpoint("/v1/successor", Bootstrap, Acknowledgement, MAX_CHAIN_BYTES + 2**20)
 # Roles auditor and owner. Any verified replica, up to its newest witnessed checkpoint.

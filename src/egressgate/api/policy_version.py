@@ -29,10 +29,8 @@ RELEASE_PATHS = (GET_PLAN.path, GET_POLICY.path, RELEASE.path)
 UNCHECKED_HEADER = "egressgate-unchecked"
 # In a release request: admit nothing if the window has any release.
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
-# In a release request: the releaser reads an entry whose payload is a file.
-PAYLOAD_FILES_HEADER = "egressgate-payload-files"
-# In a release request: the releaser reads the status `unconfirmed`, and `delivered` without a payload.
-ERASED_PAYLOADS_HEADER = "egressgate-erased-payloads"
+# In a release request. Without them, a gate of 0.6.0 takes the releaser for an older one.
+_CAPABILITY_HEADERS = {"egressgate-payload-files": "1", "egressgate-erased-payloads": "1"}
 # In a reply with a confirmed log: its generation and size. A release request repeats the value that its
 # client had before it first sent that `attempt_id`, and accepts an `is_duplicate` of None.
 LOG_SIZE_HEADER = "egressgate-log-size"
@@ -109,7 +107,7 @@ class PolicyVersionClient:
                 request = _add_headers(request, self._version.build_headers())
             return await self._send_once(base_url, request, timeout_seconds)
         if request.path == RELEASE.path:
-            request = _add_headers(request, {PAYLOAD_FILES_HEADER: "1", ERASED_PAYLOADS_HEADER: "1"})
+            request = _add_headers(request, _CAPABILITY_HEADERS)
             request = self._add_log_size(request)
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})

@@ -9,7 +9,7 @@ from egressgate.ledger.canonical import Timestamp
 from egressgate.transport.rpc import Endpoint
 
 MAX_TARGETED_SIZE_BYTES = 4 * 2**20  # Of one shard's `TargetedProposals`, in MessagePack.
-# A request for an inventory with this header gets `Inventory.targeted`, which an operator of 0.4.0 rejects.
+# Without this header, a shard of 0.6.0 omits `Inventory.targeted`.
 TARGETED_PROPOSALS_HEADER = "egressgate-targeted-proposals"
 
 

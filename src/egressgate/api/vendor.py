@@ -33,11 +33,10 @@ from egressgate.transport.rpc import Endpoint
 
 OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
-# In `READ_WINDOW_STATUS`: the operator accepts `log_format` for every site.
-LOG_FORMATS_HEADER = "egressgate-log-formats"
-# In `READ_WINDOW_STATUS`: the operator accepts the fields and the state `erased` that 0.6.0 added.
+# In `READ_WINDOW_STATUS`: the operator asks for `next_plan_sha256`.
 NEXT_PLANS_HEADER = "egressgate-next-plans"
-# In `READ_SITE_LOGS`: the operator accepts `is_copying_files`.
+# Without these, a shard of 0.6.0 omits fields from `READ_WINDOW_STATUS` and `READ_SITE_LOGS`.
+LOG_FORMATS_HEADER = "egressgate-log-formats"
 FILE_COPIES_HEADER = "egressgate-file-copies"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
@@ -65,7 +64,7 @@ class MirroredLog(Message, frozen=True, kw_only=True, omit_defaults=True):
     checkpoint: bytes
     # Set while no majority holds some payload file: the last checkpoint before it, or empty if there is none.
     receipted_checkpoint: bytes | None = None
-    is_copying_files: bool = False  # Some replica has that file. It is set only with `FILE_COPIES_HEADER`.
+    is_copying_files: bool = False  # Some replica has that file.
     erased_windows: ErasedWindows | None = None  # On the shard's date. It may not have removed them yet.
     expired_size: Count = 0  # The vendor has expired the payloads below this index.
     declined_start: Count | None = None  # The site is removed, and no payload is kept from this index on.
@@ -136,12 +135,10 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     arrival_time: int | None = None  # Of the receipt for the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
-    # These are omitted below log format 3, because an operator of 0.4.0 rejects them.
-    log_format: int | msgspec.UnsetType = msgspec.UNSET  # With `LOG_FORMATS_HEADER`, set in every format.
+    log_format: int | msgspec.UnsetType = msgspec.UNSET
     outstanding_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # They wait for a payload file.
     lost_queries: list[str] | msgspec.UnsetType = msgspec.UNSET
     file_refusal: str | msgspec.UnsetType = msgspec.UNSET  # Why the shard refuses the site's next file.
-    # These are omitted without `NEXT_PLANS_HEADER`.
     next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
     base_versions: list[int] | msgspec.UnsetType = msgspec.UNSET  # Those that the window's releases name.
     erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
@@ -160,7 +157,6 @@ class Inventory(Message, frozen=True, kw_only=True):
     # For each site that this replica mirrors, its newest roster's signed enrolment, with that roster's epoch.
     enrolments: dict[str, Count]
     proposal: ProposalRequest | None
-    # Set with `TARGETED_PROPOSALS_HEADER`, unless a replica of the shard needs an upgrade to store them.
     targeted: TargetedProposals | msgspec.UnsetType = msgspec.UNSET
 
 

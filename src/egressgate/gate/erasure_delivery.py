@@ -22,9 +22,6 @@ from egressgate.signedlog.mirror_link import list_move_epochs
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.timing import MIN_PAUSE_SECONDS
 
-# A replica without it would not relay a proof, or would serve its record to an auditor that rejects it.
-ERASURE_PROOF_FEATURE = "erasure-proofs"
-
 logger = logging.getLogger(__name__)
 
 
@@ -43,7 +40,6 @@ async def deliver_erasures_forever(log: GateLog) -> None:
     def has_changed(inputs: tuple[object, ...]) -> bool:
         return get_inputs() != inputs
 
-    await log.wait_as_leader(lambda: log.features.is_enabled(ERASURE_PROOF_FEATURE))
     while await log.wait_as_leader(has_work):
         ledger = log.store.state
         async with asyncio.TaskGroup() as group:

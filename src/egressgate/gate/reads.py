@@ -7,7 +7,6 @@ from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
 from egressgate.api.log import Leaves, LeavesRequest
 from egressgate.api.payloads import Chunks
 from egressgate.errors import FormatError, NotFoundError, UnavailableError
-from egressgate.gate.journal_readers import require_known_records
 from egressgate.gate.periods import GateLog
 from egressgate.tlog.tiles import (
     TILE_WIDTH,
@@ -92,9 +91,8 @@ class ReadEndpoints:
         self._log.check_serving()
         return gate.Receipts(receipts=self._log.store.list_receipts(message.generation, message.after_size))
 
-    async def _read_journal(self, message: gate.JournalRequest, request: Request) -> gate.JournalReply:
+    async def _read_journal(self, message: gate.JournalRequest, _: Request) -> gate.JournalReply:
         page = self._log.read_send_journal(message.offset)
-        require_known_records(self._log.store.state, page, request)
         await self._log.sync_send_journal()  # An auditor takes the loss of what it has read for a gap.
         return page
 

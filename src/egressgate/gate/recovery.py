@@ -66,12 +66,6 @@ async def prepare_witnessing(log: GateLog, state: LogState) -> None:
             raise UnavailableError(log.halt_reason or reason)
 
 
-async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:
-    return (
-        await recover_from_chain(log, ChainRecoveryRequest(skips_former_shard=skips_former_shard))
-    ).recovery
-
-
 async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> ChainRecoveryReply:
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()

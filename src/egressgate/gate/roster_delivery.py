@@ -10,8 +10,6 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.signedlog.mirror_link import list_move_epochs
 from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
-# A replica without it would relay these requests, and serve their records to an auditor that rejects them.
-ROSTER_DELIVERY_FEATURE = "roster-delivery"
 MAX_FORMER_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
 
 logger = logging.getLogger(__name__)
@@ -23,7 +21,6 @@ async def deliver_rosters_forever(log: GateLog) -> None:
     def has_other_count(link_count: int) -> bool:
         return log.count_witnessed_links() != link_count
 
-    await log.wait_as_leader(lambda: log.features.is_enabled(ROSTER_DELIVERY_FEATURE))
     while await log.wait_as_leader(lambda: log.count_witnessed_links() > 1):
         chain = verify_chain(log.store.state.roster_notes[: log.count_witnessed_links()])
         async with asyncio.TaskGroup() as group:

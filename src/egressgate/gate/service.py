@@ -53,8 +53,7 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
-from egressgate.gate.erasure_delivery import ERASURE_PROOF_FEATURE, deliver_erasures_forever
-from egressgate.gate.file_readers import check_requested_files, check_returned_files, convert_erased_outcomes
+from egressgate.gate.erasure_delivery import deliver_erasures_forever
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
@@ -70,21 +69,22 @@ from egressgate.gate.recovery_progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.restore_wait import describe_restore_delay
 from egressgate.gate.returned_entries import copy_returned_entries_forever
-from egressgate.gate.roster_delivery import ROSTER_DELIVERY_FEATURE, deliver_rosters_forever
+from egressgate.gate.roster_delivery import deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
-from egressgate.gate.stop import STOP_FEATURE, log_stops_forever, read_stop_state, stop_releases
+from egressgate.gate.stop import log_stops_forever, read_stop_state, stop_releases
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.gate.withdrawals import predict_refusals
 from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
-from egressgate.signedlog.mirror_copy import DISCARD_FEATURE
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.signedlog.serial_reports import record_serials
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 
+# Every supported release has these, but a leader of 0.6.0 still requires its followers to report them.
+_BASE_FEATURES = ("stop", "roster-delivery", "discard-leaves", "erasure-proofs")
 _WRITE_ENDPOINTS = (
     gate.RELEASE,
     PROVE_ROSTER,  # Its copies have one challenge, so they can share one round of requests to the witnesses.
@@ -92,8 +92,6 @@ _WRITE_ENDPOINTS = (
     STOP,
     CHANGE_ROSTER,
     gate.RECOVER_FROM_CHAIN,
-    gate.RECOVER,
-    gate.RECOVER_WITHOUT_FORMER_SHARD,
     gate.START_SUCCESSOR,
 )
 
@@ -106,13 +104,7 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [
-            STOP_FEATURE,
-            *FORMAT_FEATURES.values(),
-            ROSTER_DELIVERY_FEATURE,
-            DISCARD_FEATURE,
-            ERASURE_PROOF_FEATURE,
-        ]
+        feature_names = [*_BASE_FEATURES, *FORMAT_FEATURES.values()]
         self.log = log = GateReplicaLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
@@ -183,12 +175,6 @@ class GateService:
         router.add_endpoint(FINISH_RECOVERY, log.restore_check.finish_recovery, owner)
         progress_reader = ProgressReader(log)
         router.add_endpoint(GET_RECOVERY_PROGRESS, lambda *_: progress_reader.read_progress(), owner)
-        router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
-        router.add_endpoint(
-            gate.RECOVER_WITHOUT_FORMER_SHARD,
-            lambda *_: recovery.recover_log(log, skips_former_shard=True),
-            owner,
-        )
         router.add_endpoint(
             gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
         )
@@ -260,7 +246,6 @@ class GateService:
             "reserved_noise_values": self._noise_supply.reserved_value_count,
             "is_awaiting_recovery": float(self.log.restore_check.needs_recovery),
             "is_paused": float(self._is_paused()),
-            "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
             "rho_cap": ledger.period.rho_cap if ledger.period else 0,
             "is_lifetime_cap_spent": count_remaining_runs(ledger).get("lifetime") == 0
@@ -302,11 +287,10 @@ class GateService:
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
         if (version := parse_policy_version(request.headers)) is None:
             raise UpgradeNeededError(
-                f"upgrade needed: a release must have a valid {POLICY_VERSION_HEADER} header, which "
-                "releasers send from version 0.4.0 on. Nothing was charged"
+                f"upgrade needed: a release must have a valid {POLICY_VERSION_HEADER} header. "
+                "Nothing was charged"
             )
-        check_requested_files(self.log.store.state, message, request)
-        reply = await run_release(
+        return await run_release(
             self.log,
             self._uploads,
             self._sequencer,
@@ -317,8 +301,6 @@ class GateService:
             requires_new_window=NEW_WINDOW_HEADER in request.headers,
             first_log_size=parse_log_size(request.headers),
         )
-        check_returned_files(reply, request)
-        return convert_erased_outcomes(reply, request)
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()

@@ -32,7 +32,6 @@ from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
 
-STOP_FEATURE = "stop"  # Only a leader of 0.5.0 waits for it, because every release from 0.4.0 has it.
 STOP_REFUSAL = "paused: the owner stopped releases"
 
 logger = logging.getLogger(__name__)

@@ -92,7 +92,7 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             for entry, (_, payload) in zip(entries, bootstrap.commands, strict=True):
                 draft.add_entry(entry, payload)
         if (forfeit := draft.state.forfeit) is None:
-            raise RefusedError("a successor log needs `egressgate gate recover` of version 0.5.0 or later")
+            raise RefusedError("the commands of a successor log must include its forfeit")
         await log.features.require_feature(FORMAT_FEATURES[draft.state.log_format])
         with log.refiller.limit_lost_witness_calls():
             await prepare_successor(log, draft.state.chain)

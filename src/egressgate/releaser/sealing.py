@@ -120,15 +120,13 @@ def _select_present_files(lookup: Lookup, previous: Marker) -> FileListing:
         )
     checker, scopes = ManifestChecker(), list_inner_scopes(lookup)
     excluded_paths = set(previous.excluded_paths or ())
-    if previous.parts is not None:
-        if names := sorted(filter(is_writer_part, entries.keys() - listed_paths - excluded_paths)):
-            raise InputError(
-                f"{lookup.path}: the marker lacks {len(names):,} of OutcomeWriter's parts, such as "
-                f"{names[0]}, which may be late copies or refused writes; list the files whose writes were "
-                "confirmed with --files-from"
-            )
-    elif not lookup.store.is_local:
-        StoreDay(cast("ObjectStore", lookup.store), lookup.path).refuse_unconfirmed_parts(entries)
+    names = sorted(filter(is_writer_part, entries.keys() - listed_paths - excluded_paths))
+    if names and previous.parts is not None:
+        raise InputError(
+            f"{lookup.path}: the marker lacks {len(names):,} of OutcomeWriter's parts, such as "
+            f"{names[0]}, which may be late copies or refused writes; list the files whose writes were "
+            "confirmed with --files-from"
+        )
     checker.excluded_entries = {entries[path] for path in excluded_paths & entries.keys()}
     scopes[0].sidecars.pop(MARKER_FILE_NAME, None)
     checker.check_scopes(scopes)

@@ -10,7 +10,6 @@ from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.revocation import check_client_serial
-from egressgate.shard.peer_messages import ROSTERS_FEATURE
 from egressgate.shard.records import StoreRosters
 from egressgate.shard.removed_sites import VENDOR_CHAIN_KEY, enforce_removals
 from egressgate.shard.replica import ShardReplica
@@ -39,7 +38,6 @@ class ShardAccess:
             raise AuthorizationError(f"{chain.enrolment.origin} is not the model log of this shard's vendor")
         notes, start = chain.select_longer(stored or chain).notes, len(stored.notes) if stored else 0
         if start < len(notes):
-            replica.require_feature(ROSTERS_FEATURE)
             record = replica.store_record(StoreRosters(VENDOR_CHAIN_KEY, start, notes[start:]))
             stored = (await replica.confirm_state(VENDOR_CHAIN_KEY, record)).chain
         if stored is None or stored.notes[: len(notes)] != notes:

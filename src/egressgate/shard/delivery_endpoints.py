@@ -21,7 +21,6 @@ from egressgate.shard.log_kinds import (
     verify_delivered_checkpoint,
 )
 from egressgate.shard.mirror_heads import MirrorHeads
-from egressgate.shard.peer_messages import FILES_FEATURE, REVISION_FEATURE
 from egressgate.shard.records import (
     AppendModelLeaves,
     MirrorLeaves,
@@ -124,9 +123,6 @@ class DeliveryEndpoints:
             raise UnavailableError(f"the mirror of {origin} changed while its new rosters were confirmed")
         # 5. A new roster keeps the log within its share of a reply to the operator.
         _check_chain_size(self._store.get_snapshot(chain.enrolment.origin), replay.ledger.chain)
-        # 6. Every replica can store the leaves' payload files.
-        if replay.file_rows:
-            self._replica.require_feature(FILES_FEATURE)
         if isinstance(replay.ledger, SiteLedger):
             decline_payloads(self._replica, replay.ledger, delivery.start)
             record = replace(record, omitted_indexes=_list_omitted_indexes(delivery))
@@ -182,7 +178,6 @@ class DeliveryEndpoints:
                 raise UnavailableError(
                     f"revision {request.revision} exceeds the present limit of {max_revision}"
                 )
-            self._replica.require_feature(REVISION_FEATURE)
             record = self._replica.store_record(StoreProposalRevision(request.revision))
         heads = (await self._replica.confirm_state(REVISION_KEY, record)).heads
         return shard.RevisionReply(revision=heads[0].size if heads else 0)

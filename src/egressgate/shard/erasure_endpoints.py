@@ -6,11 +6,9 @@ from collections.abc import Awaitable, Callable, Mapping
 import msgspec
 
 from egressgate.api.erasure import (
-    ADD_ERASURE,
     ADD_ERASURE_PROOF,
     READ_ERASURE,
     READ_MIRROR_SIZES,
-    ErasureNotice,
     ErasureProof,
     ErasureReply,
     MirrorSizes,
@@ -20,7 +18,7 @@ from egressgate.api.log import Empty
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.authorization.admission import SiteAdmission
-from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Erase
 from egressgate.ledger.erasure import (
@@ -58,7 +56,6 @@ class ErasureEndpoints:
 
     def add_routes(self, router: Router, admission: SiteAdmission) -> None:
         options = (self._replica.settings.shard, self._replica.settings.key, admission)
-        router.add_signed(ADD_ERASURE, _refuse_notice, *options)
         router.add_signed(ADD_ERASURE_PROOF, self._add_proof, *options)
         router.add_signed(READ_ERASURE, self._read_statement, *options)
         router.add_signed(READ_MIRROR_SIZES, self._read_sizes, *options)
@@ -142,13 +139,6 @@ class ErasureEndpoints:
     async def _replicate_facts(self, key: str, facts: ErasureFacts) -> None:
         record = self._replica.store_erasure_facts(key, facts)
         await self._replica.confirm_state(ERASURE_KEY_PREFIX + key, record)
-
-
-async def _refuse_notice(_notice: ErasureNotice, _signer: VerifierKey) -> Empty:
-    raise UpgradeNeededError(
-        "upgrade needed: a former shard accepts an erasure only with a witnessed checkpoint, which a gate "
-        "sends once all its replicas run 0.6.0 or later"
-    )
 
 
 def _select_common_windows(selections: Selections, ledgers: Mapping[int, SiteLedger]) -> ErasedWindows:

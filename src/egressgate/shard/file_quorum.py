@@ -15,7 +15,7 @@ from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn, open_task_scope
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.mirror_files import Position
-from egressgate.shard.peer_messages import FILES_FEATURE, FilesAnswer, FilesOffer, Refusal
+from egressgate.shard.peer_messages import FilesAnswer, FilesOffer, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import SiteQuota
@@ -148,8 +148,6 @@ class FileQuorum:
     async def exchange_sizes(self, peer: Peer, snapshot: Snapshot) -> FilesAnswer | None:
         """Start the copies in both directions. The caller has a timeout."""
         key, heads = snapshot.key, snapshot.heads[: len(snapshot.mirrors)]
-        if peer.feature_names is not None and FILES_FEATURE not in peer.feature_names:
-            return None
         await self.forwarder.wait_for_peer(peer, key, COPY_WAIT_SECONDS)
         try:
             answer: FilesAnswer = await peer.call(FilesOffer(key, heads, self.compute_own_sizes(key, heads)))

@@ -11,7 +11,7 @@ from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn
 from egressgate.shard.file_forwarding import ForwardedChunks
 from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
-from egressgate.shard.peer_messages import FILES_FEATURE, AbsentFiles, MissingFiles, MissingFilesRequest
+from egressgate.shard.peer_messages import AbsentFiles, MissingFiles, MissingFilesRequest
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
@@ -59,8 +59,7 @@ class ShardFileRepairer:
 
     async def _exchange_differences(self, peer: Peer) -> bool:
         """Return whether `peer` answered every offer. Skip the files that it lacks too, as in a burst."""
-        lacks_feature = peer.feature_names is not None and FILES_FEATURE not in peer.feature_names
-        if lacks_feature or not self._files.list_incomplete_keys():
+        if not self._files.list_incomplete_keys():
             return True
         self._quorum.log.require_loaded()
         reply: MissingFiles = await peer.call(MissingFilesRequest())

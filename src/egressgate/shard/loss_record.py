@@ -12,7 +12,7 @@ import contextlib
 import logging
 
 from egressgate.node.environment import Environment
-from egressgate.node.restore import read_restore_time, read_time_file
+from egressgate.node.restore import read_time_file
 from egressgate.shard.store import ShardStore
 
 _FILE_NAME = "loss-time"  # POSIX seconds in a fixed width, so that an update needs no space.
@@ -29,9 +29,6 @@ class LossRecord:
 
     def load_time(self) -> None:
         self.time_seconds = read_time_file(self._environment.disk, _FILE_NAME)
-
-    def has_restore_record(self) -> bool:
-        return read_restore_time(self._environment.disk) is not None
 
     async def record_loss(self) -> None:
         """No stored entry counts as later than the loss, even if this replica's clock is slow."""

@@ -13,7 +13,7 @@ from egressgate.errors import ActionNeededError, EgressGateError, UnavailableErr
 from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS, fits_free_space
 from egressgate.node.waiting import Spawn, open_task_scope
 from egressgate.shard.file_repair import ShardFileRepairer
-from egressgate.shard.peer_messages import FILES_FEATURE, CopyRequest, DiskUsage, Done, Refusal
+from egressgate.shard.peer_messages import CopyRequest, DiskUsage, Done, Refusal
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.segments import LoggedFile
@@ -40,7 +40,6 @@ class ModelFileStager:
 
     async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Return the chunks that this replica lacks. If there is none, a majority has synced the file."""
-        self._group.require_feature(FILES_FEATURE)
         self._start_staging(logged)
         if not (missing := await self._repairer.write_chunks(logged, start, data)):
             await self._copy_to_majority(
@@ -121,7 +120,7 @@ class ModelFileStager:
                 outcomes.put_nowait(False)
 
         with open_task_scope() as spawn, contextlib.suppress(TimeoutError):
-            peers = [peer for peer in self._group.peers.values() if peer.feature_names is not None]
+            peers = self._group.peers.values()
             for peer in peers:
                 spawn(request_copy(peer))
             async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):

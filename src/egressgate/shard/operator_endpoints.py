@@ -15,7 +15,6 @@ from egressgate.api.site_removal import READ_REMOVAL_STATUS, RemovalStatus, Remo
 from egressgate.api.targeted_proposals import (
     MAX_TARGETED_SIZE_BYTES,
     PUBLISH_TARGETED_PROPOSALS,
-    TARGETED_PROPOSALS_HEADER,
     TargetedProposals,
     TargetedProposalsRequest,
 )
@@ -26,7 +25,6 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import verify_any_signer
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.operator_links import OperatorLinks
-from egressgate.shard.peer_messages import TARGETED_FEATURE
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.receipts import find_receipted_prefix
 from egressgate.shard.records import StoreProposal, StoreTargetedProposals, encode_record
@@ -84,10 +82,8 @@ class OperatorEndpoints:
         )
         return RemovalStatus(log_format=ledgers[max(ledgers)].log_format, is_erased=is_erased)
 
-    async def _read_inventory(self, _message: Empty, request: Request) -> vendor.Inventory:
-        targeted: TargetedProposals | msgspec.UnsetType = msgspec.UNSET
-        if TARGETED_PROPOSALS_HEADER in request.headers and not self._replica.lacks_feature(TARGETED_FEATURE):
-            targeted = (await self._replica.confirm_state(TARGETED_KEY)).targeted
+    async def _read_inventory(self, _message: Empty, _: Request) -> vendor.Inventory:
+        targeted = (await self._replica.confirm_state(TARGETED_KEY)).targeted
         stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
         self._replica.log.require_loaded()
         if not self._replica.verification.is_caught_up():
@@ -113,7 +109,7 @@ class OperatorEndpoints:
             logs=[log for log in reply.logs if log.origin not in reply.unavailable_sites]
         )
 
-    async def _read_site_logs(self, request: vendor.SitesRequest, http_request: Request) -> vendor.SiteLogs:
+    async def _read_site_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.SiteLogs:
         snapshots = await self.confirm_sites(request.origins)
         # Only now does a replica that was behind know every retention period.
         await self._retention.advance_sites(request.origins)
@@ -135,8 +131,6 @@ class OperatorEndpoints:
         logs = [
             log for each in await _gather_results(map(self._list_logs, snapshots.values())) for log in each
         ]
-        if vendor.FILE_COPIES_HEADER not in http_request.headers:
-            logs = [replace(log, is_copying_files=False) for log in logs]
         return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
 
     def _count_log_bytes(self, snapshot: Snapshot) -> int:
@@ -223,16 +217,8 @@ class OperatorEndpoints:
                 status = vendor.WindowStatus(state="missing")
             if find_site_removal(self._replica, origin):
                 status = replace(status, state="removed")
-            if status.log_format in (1, 2) and vendor.LOG_FORMATS_HEADER not in http_request.headers:
-                status = replace(status, log_format=msgspec.UNSET)
             if vendor.NEXT_PLANS_HEADER not in http_request.headers:
-                status = replace(
-                    status,
-                    state="withdrawn" if status.state == "erased" else status.state,
-                    next_plan_sha256=msgspec.UNSET,
-                    base_versions=msgspec.UNSET,
-                    erased_queries=msgspec.UNSET,
-                )
+                status = replace(status, next_plan_sha256=msgspec.UNSET)
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             return replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:])
 
@@ -282,7 +268,6 @@ class OperatorEndpoints:
         for item in request.proposals:
             if self._verify_proposal(item.proposal, item.plan).time != item.time:
                 raise VerificationError("plan-proposal", f"the signed proposal's time is not {item.time}")
-        self._replica.require_feature(TARGETED_FEATURE)
         fleet = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
         await self._replica.confirm_state(TARGETED_KEY)
         targeted = TargetedProposals(fleet_time=fleet.time if fleet else 0, proposals=request.proposals)

@@ -7,7 +7,6 @@ from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, list_revoked_readers
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.shard.claimed_origins import is_claim_replaceable
-from egressgate.shard.peer_messages import ROSTERS_FEATURE
 from egressgate.shard.records import StoreRosters
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Snapshot
@@ -81,7 +80,6 @@ async def _store_links(replica: ShardReplica, chain: RosterChain) -> None:
             )
         stored = None
     if stored is None or len(chain.select_longer(stored).notes) > len(stored.notes):
-        replica.require_feature(ROSTERS_FEATURE)
         for start in range(len(stored.notes) if stored else 0, len(chain.notes), MAX_SUFFIX_LINK_COUNT):
             page = StoreRosters(key, start, chain.notes[start : start + MAX_SUFFIX_LINK_COUNT])
             stored = (await replica.confirm_state(key, replica.store_record(page))).chain

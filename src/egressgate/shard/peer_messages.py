@@ -142,15 +142,10 @@ LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
 # Refused during the receiver's refill. Otherwise the reply is `AbsentFiles`, and a search for them starts.
 REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 
-ROSTERS_FEATURE = "rosters"  # The record `StoreRosters`.
-REVISION_FEATURE = "proposal-revision"  # The record `StoreProposalRevision`.
-FILES_FEATURE = "payload-files"  # `FilesOffer`, `MissingFilesRequest` and `CopyRequest`.
-ERASURE_FEATURE = "erasure"  # The record `StoreErasure`, and `RemovalRequest`.
 TRANSFER_FEATURE = "transfer/1"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
-TARGETED_FEATURE = "targeted-proposals"  # The record `StoreTargetedProposals`.
-OWN_FEATURES = PeerFeatures(
-    (ROSTERS_FEATURE, REVISION_FEATURE, FILES_FEATURE, ERASURE_FEATURE, TRANSFER_FEATURE, TARGETED_FEATURE)
-)
+# Every supported release has these, but a replica of 0.6.0 still requires its peers to report them.
+_BASE_FEATURES = ("rosters", "proposal-revision", "payload-files", "erasure", "targeted-proposals")
+OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE))
 
 PeerRequest = (
     Offer

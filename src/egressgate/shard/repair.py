@@ -112,9 +112,9 @@ class Repairer:
             self._changes.notify_waiters()
 
     async def _fetch_features(self) -> None:
-        if self._peer.feature_names != OWN_FEATURES.names:
-            reply = await self._call_peer(FEATURES_REQUEST)
-            self._peer.feature_names = reply.names if isinstance(reply, PeerFeatures) else ()
+        if not set(self._peer.feature_names or ()).issuperset(OWN_FEATURES.names):
+            reply: PeerFeatures = await self._call_peer(FEATURES_REQUEST)
+            self._peer.feature_names = reply.names
 
     async def _list_differences(self) -> None:
         is_full_listing = self._verification.needs_listing(self._peer.member_id)
@@ -155,11 +155,8 @@ class Repairer:
             verification.has_recorded_loss = True
 
     async def _copy_loss_time(self) -> None:
-        reply = await self._call_peer(LOSS_TIME_REQUEST)
-        if isinstance(reply, LossTime):
-            await self._loss_record.raise_time(reply.time)
-        elif self._loss_record.has_restore_record():  # A peer of 0.5.0 may have caught up first, unrecorded.
-            await self._record_unverified_peer()
+        reply: LossTime = await self._call_peer(LOSS_TIME_REQUEST)
+        await self._loss_record.raise_time(reply.time)
 
     async def _call_peer(self, request: PeerRequest) -> Any:
         try:

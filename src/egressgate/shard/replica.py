@@ -28,7 +28,6 @@ from egressgate.shard.model_files import ModelFileStager
 from egressgate.shard.payload_remover import PayloadRemover
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
-    ERASURE_FEATURE,
     FEATURES_REQUEST,
     LOSS_TIME_REQUEST,
     OWN_FEATURES,
@@ -194,12 +193,10 @@ class ShardReplica:
 
     def store_erasure_facts(self, key: str, facts: ErasureFacts) -> bytes | None:
         """Like `store_record`. The key to confirm is `ERASURE_KEY_PREFIX + key`."""
-        self.require_feature(ERASURE_FEATURE)
         return self.store_record(StoreErasure(key, facts))
 
     async def collect_removal_reports(self, key: str) -> list[RemovalReport]:
         """Return the report of each member that answers, or raise unless they are a majority."""
-        self.require_feature(ERASURE_FEATURE)
         reports = [self._build_removal_report(key)]
 
         async def collect_report(peer: Peer) -> None:

@@ -17,7 +17,6 @@ from egressgate.errors import (
     ConflictError,
     UnavailableError,
 )
-from egressgate.shard.peer_messages import ROSTERS_FEATURE
 from egressgate.shard.records import (
     StoreRosters,
 )
@@ -83,7 +82,6 @@ class RosterEndpoints:
                     if is_page or signer in chain.roster.list_replica_keys()
                     else error
                 )
-            self._replica.require_feature(ROSTERS_FEATURE)
             for index in range(start, len(notes), MAX_SUFFIX_LINK_COUNT):
                 page = StoreRosters(key, index, notes[index : index + MAX_SUFFIX_LINK_COUNT])
                 snapshot, _ = await self._access.confirm_site(

@@ -22,13 +22,12 @@ async def _fetch_unavailable_reason(quorum: Quorum, peer: Peer) -> str | None:
             page: Changes = await peer.call(ChangesRequest(incarnation=0, change_count=0))
             if not page.is_verified:
                 return "unverified"
-            reply = await peer.call(REFILL_STATUS_REQUEST)
+            absent: AbsentFiles = await peer.call(REFILL_STATUS_REQUEST)
     except TimeoutError:
         return f"no reply within {CALL_TIMEOUT_SECONDS:g} s"
     except UnavailableError as error:
         return str(error)
-    # A peer of 0.5.0 gives an empty `Answer`.
-    return _describe_uncopied_file(quorum, reply) if isinstance(reply, AbsentFiles) else None
+    return _describe_uncopied_file(quorum, absent)
 
 
 def _describe_uncopied_file(quorum: Quorum, absent: AbsentFiles) -> str | None:

@@ -97,7 +97,7 @@ class SignedLog(Generic[State]):
             read_index.confirm_copy,
         )
         self.restore_check = RestoreCheck(replica, read_index, self._get_publisher)
-        self.refiller = Refiller(replica, self.features, self._get_publisher, self.get_mirror)
+        self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)
         self.check_stop = functools.partial(

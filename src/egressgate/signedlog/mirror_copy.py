@@ -19,14 +19,11 @@ from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.records import DiscardLeaves, ExtendEndedLog, StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
-
-DISCARD_FEATURE = "discard-leaves"  # Every replica can decode `DiscardLeaves`.
 
 logger = logging.getLogger(__name__)
 
@@ -51,10 +48,9 @@ class CopyResult:
 
 
 class MirrorCopier:
-    def __init__(self, replica: LogReplica[Any], features: FeatureNegotiator) -> None:
+    def __init__(self, replica: LogReplica[Any]) -> None:
         self._replica = replica
         self._store = replica.store
-        self._features = features
         self._commit_lock = asyncio.Lock()
 
     async def copy_generation(
@@ -153,7 +149,6 @@ class MirrorCopier:
     async def discard_leaves(self, generation: int, size: int) -> None:
         """Remove the leaves of `generation` from index `size`, which must have no receipt."""
         record = DiscardLeaves(generation, size, self._store.heads[generation].size)
-        await self._features.require_feature(DISCARD_FEATURE)
         await self._replica.commit_record(record)
         logger.warning(
             "discarded entries %d to %d of generation %d, which another branch has replaced",

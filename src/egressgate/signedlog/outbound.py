@@ -91,10 +91,7 @@ _Result = TypeVar("_Result")
 
 
 class _JournalledClient:
-    """An `HttpClient` that journals each request with the description of what it carries.
-
-    With `relay`, that client sends the request, and its follower journals it too.
-    """
+    """An `HttpClient` that journals each request with the description of what it carries."""
 
     def __init__(
         self,
@@ -103,7 +100,6 @@ class _JournalledClient:
         awaited_servers: AwaitedServers,
         get_chain: Callable[[], RosterChain],
         roster_note: str | None,
-        relay: HttpClient | None,
         /,
         **description: Any,
     ) -> None:
@@ -112,12 +108,10 @@ class _JournalledClient:
         self._awaited_servers = awaited_servers
         self._get_chain = get_chain
         self._roster_note = roster_note
-        self._relay = relay
         self._description = description
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         body = inflate_body(request)
-        # The evidence is not in the description, because a relay of 0.3.0 rejects further fields there.
         is_checkpoint = request.path == witness.ADD_CHECKPOINT_PATH
         notes = self._get_chain().notes
         # The journal keeps a roster that the log lacks by now, because a recovery may find it abandoned.
@@ -136,8 +130,6 @@ class _JournalledClient:
         self._journal.record_request(record)
         await asyncio.sleep(0)  # The requests of one round then share one sync.
         await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
-        if self._relay is not None:
-            return await self._relay.send_request(base_url, request, timeout_seconds)
         exchange = self._environment.http.send_request(base_url, request, timeout_seconds)
         response = await self._awaited_servers.track_request(base_url, request.path, exchange)
         time_seconds = int(self._environment.get_time_seconds())
@@ -147,7 +139,7 @@ class _JournalledClient:
 
 
 def _confirms_time(response: Response, time_seconds: int) -> bool:
-    """Return whether the shard's clock agrees with `time_seconds`. A shard of 0.5.0 states no time."""
+    """Return whether the shard's clock agrees with `time_seconds`."""
     with contextlib.suppress(ValueError):
         shard_seconds = int(response.headers.get(SERVER_TIME_HEADER, time_seconds))
         return abs(shard_seconds - time_seconds) <= MAX_CLOCK_SKEW_SECONDS
@@ -185,8 +177,6 @@ class Outbound:
         self.relays: Relays | None = None
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self.get_receipted_size: Callable[[int], int] = lambda _: 0  # Its argument is a generation.
-        self.can_relay_rosters: Callable[[], bool] = lambda: False  # A relay of 0.4.0 rejects `roster_note`.
-        self.can_relay_branches: Callable[[], bool] = lambda: False  # One of 0.5.0 rejects the earlier links.
         self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
         self._next_chain: RosterChain | None = None
 
@@ -749,18 +739,14 @@ class Outbound:
 
         `earlier_notes` connect it to the log's chain.
         """
-        relay = None
         if via is not None and self.relays is not None:
             relayed = dict(description)
-            if note and note != self._get_chain().notes[0] and self.can_relay_rosters():
+            if note and note != self._get_chain().notes[0]:
                 relayed["roster_note"] = note.encode()
-            # No audit reads the model log's journals, and its features do not reveal a replica of 0.5.0.
-            if not earlier_notes or self._get_chain().enrolment.is_model_log:
-                return self.relays.create_client(via, **relayed)
-            if self.can_relay_branches():
+            # No audit reads the model log's journals.
+            if earlier_notes and not self._get_chain().enrolment.is_model_log:
                 relayed["earlier_roster_notes"] = msgspec.msgpack.encode(earlier_notes)
-                return self.relays.create_client(via, **relayed)
-            relay = self.relays.create_client(via, **relayed)  # Only this replica's record has the links.
+            return self.relays.create_client(via, **relayed)
         description = description | {"earlier_roster_notes": earlier_notes or None}
         if "start" in description or "chunk_digests" in description:
             description["receipted_size"] = self.get_receipted_size(description["generation"])
@@ -770,7 +756,6 @@ class Outbound:
             self.awaited_servers,
             self._get_approving_chain,
             note,
-            relay,
             **description,
         )
 

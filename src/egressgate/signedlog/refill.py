@@ -29,8 +29,7 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.signedlog.chain_selection import list_blocking_chains, read_final_chain, select_chain
-from egressgate.signedlog.features import FeatureNegotiator
-from egressgate.signedlog.mirror_copy import DISCARD_FEATURE, Branch, MirrorCopier
+from egressgate.signedlog.mirror_copy import Branch, MirrorCopier
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.model_copy import copy_model_log
 from egressgate.signedlog.outbound import WitnessAttempt, get_mirror
@@ -105,7 +104,6 @@ class Refiller:
     def __init__(
         self,
         replica: LogReplica[Any],
-        features: FeatureNegotiator,
         get_publisher: Callable[[], Publisher[Any]],
         get_mirror: Callable[[], MirrorLink],
     ) -> None:
@@ -113,10 +111,8 @@ class Refiller:
         self._get_publisher = get_publisher
         self._get_mirror = get_mirror
         self._lock = asyncio.Lock()
-        self.copier = MirrorCopier(replica, features)
+        self.copier = MirrorCopier(replica)
         self.lacks_keys = replica.key_check.lacks_keys
-        replica.outbound.can_relay_rosters = lambda: features.is_enabled(DISCARD_FEATURE)  # Of one release.
-        replica.outbound.can_relay_branches = features.are_all_enabled
         self._branches_by_shard: dict[str, list[Branch]] = {}  # By key, from each shard's last refill.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
         self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.

@@ -11,13 +11,11 @@ import pytest
 
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
-from egressgate.api.vendor import READ_WINDOW_STATUS, StatusRequest
 from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
-from egressgate.transport.group_client import ShardClient
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
 
@@ -128,17 +126,11 @@ async def test_arrival_is_that_of_the_window_and_a_missing_site_shows_what_is_kn
 
 
 @simulate_vendor(site_count=3)
-async def test_log_format_is_shown_and_omitted_below_3_without_the_header(vendor: SimulatedVendor) -> None:
+async def test_log_format_is_shown_for_each_site_that_has_joined(vendor: SimulatedVendor) -> None:
     await vendor.deliver_log(vendor.sites[0])
     await vendor.deliver_log(vendor.sites[1].activate_format())
     sites = await fetch_fleet_status(vendor.session, START_DATE)
     assert [site.log_format for site in sites] == [1, 3, msgspec.UNSET]
-    enrolment = vendor.sites[0].ledger.chain.enrolment
-    shard = ShardClient(vendor.session.http, vendor.session.get_shard_urls(enrolment.mirror))
-    reply = await shard.call(
-        READ_WINDOW_STATUS, StatusRequest(origins=[enrolment.origin], window=START_DATE), 60
-    )
-    assert reply.sites[0].log_format is msgspec.UNSET
 
 
 def test_arrival_percentiles_cover_only_complete_nights() -> None:
@@ -215,10 +207,6 @@ async def test_unknown_base_versions_are_those_of_the_requested_window(vendor: S
     for day, expected in ((-2, []), (-1, [7]), (0, [8])):
         (status,) = await fetch_fleet_status(vendor.session, get_window(day))
         assert status.unknown_base_versions == expected
-    # An operator of 0.5.0 sends no header, and rejects unknown fields.
-    client = ShardClient(vendor.session.http, site.ledger.chain.enrolment.mirror.urls)
-    request = StatusRequest(origins=[site.ledger.chain.enrolment.origin], window=START_DATE)
-    assert (await client.call(READ_WINDOW_STATUS, request, 10)).sites[0].base_versions is msgspec.UNSET
 
 
 @simulate_vendor(site_count=1)

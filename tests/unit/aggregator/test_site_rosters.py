@@ -7,13 +7,10 @@ import pytest
 
 from egressgate.admin.revocation import send_to_vendor
 from egressgate.api import shard
-from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain, shorten_chain
-from egressgate.errors import AuthorizationError, UnavailableError, UnknownRosterError, VerificationError
+from egressgate.api.rosters import call_with_chain, shorten_chain
+from egressgate.errors import AuthorizationError, UnknownRosterError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.shard import replica
-from egressgate.shard.peer_messages import PeerFeatures
 from egressgate.shard.records import MirrorLeaves, StoreRosters
-from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
 
@@ -129,22 +126,6 @@ async def test_read_with_an_unknown_base_is_repeated_with_the_missing_links(vend
         await call(shard.READ_MIRROR_HEAD, shorten_chain(request, 2))
     assert (await call_with_chain(call, shard.READ_MIRROR_HEAD, request, 2, stores_links=False)).size == size
     assert list_stored_notes(vendor) == [chain.notes[:1]] * 3
-
-
-def test_shard_stores_no_rosters_until_every_replica_reads_them(monkeypatch: pytest.MonkeyPatch) -> None:
-    @simulate_vendor()
-    async def run_scenario(vendor: SimulatedVendor) -> None:
-        await vendor.deliver_log(site := vendor.sites[0])
-        request = ChainRequest(roster_notes=sign_rotation(site).notes)
-        await vendor.replace_witness_chains(request.roster_notes)
-        with pytest.raises(UnavailableError, match="every replica of the shard to be upgraded"):
-            await vendor.call_shard(site, ADD_ROSTER, request)
-        monkeypatch.undo()
-        await vendor.call_shard(site, ADD_ROSTER, request)
-        await wait_until(lambda: list_stored_notes(vendor) == [request.roster_notes] * 3)
-
-    monkeypatch.setattr(replica, "OWN_FEATURES", PeerFeatures(()))
-    run_scenario()
 
 
 @simulate_vendor()

@@ -16,7 +16,7 @@ from egressgate.admin.revocation import send_to_vendor
 from egressgate.admin.roster_confirmation import store_chain
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
-from egressgate.api.erasure import ADD_ERASURE, READ_ERASURE, ErasureNotice
+from egressgate.api.erasure import READ_ERASURE
 from egressgate.api.rosters import ADD_ROSTER, ChainRequest, call_with_chain
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterNotes
@@ -136,12 +136,8 @@ def list_attempts(
     """`log` ends with an `erase`, and the shard has its first `start` leaves."""
     notes, generation = log.ledger.roster_notes, log.ledger.chain.roster.generation
     request, call = {"roster_notes": notes, "generation": 0}, functools.partial(vendor.call_shard, log)
-    notice = ErasureNotice(
-        roster_notes=notes, generation=generation, entry=log.leaves[-1].entry, start_time=1
-    )
     attempts: dict[str, Callable[[], Awaitable[object]]] = {
         "deliver": lambda: vendor.deliver_log(log, 0 if generation else start),
-        "add-erasure": lambda: call(ADD_ERASURE, notice),
         "add-roster at the model log": lambda: add_to_model_log(vendor, log),
         "register-withdrawal": lambda: register_proof(vendor, prove_last_entry(log)),
     }

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate.api import gate
+from egressgate.api.gate import RECOVER_FROM_CHAIN, ChainRecoveryRequest, RecoveryReply
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.gate.service import GateService
 from egressgate.ledger.commands import Action, ActivateFormat
@@ -129,6 +130,10 @@ class SimulatedSite:
         return await GroupClient(http, [host.url for host in self.gates]).call(
             endpoint, message, timeout_seconds
         )
+
+    async def refill_log(self, timeout_seconds: float = 30) -> RecoveryReply:
+        reply = await self.call_gate("owner", RECOVER_FROM_CHAIN, ChainRecoveryRequest(), timeout_seconds)
+        return reply.recovery
 
     async def call_member(self, host: Host, role: str, endpoint, message):
         http = FixedVersionClient(self.world.create_client(role, PeerIdentity(role, role)))

@@ -365,9 +365,7 @@ def test_only_an_owners_stop_replaces_a_leader_whose_large_frame_is_slow_on_equa
             await asyncio.sleep(0.1)
 
     async def run_scenario(site):
-        await wait_until(
-            lambda: all(host.program.collect_metrics()["is_stop_enabled"] for host in site.gates)
-        )
+        await wait_until(lambda: all(host.program.log.features.are_all_enabled() for host in site.gates))
         names = [host.name for host in site.gates]
         site.world.network.faults.bytes_per_second = 187_500
         site.world.network.block_links(names[:1], names[1:], one_way=True)

@@ -76,7 +76,7 @@ async def start_shard_until_halted(site: SimulatedSite) -> None:
 
 
 async def recover_with_successor(site: SimulatedSite) -> gate.RecoveryReply:
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     bootstrap = sign_successor(site, reply.last_witnessed, roster_notes=reply.roster_notes)
     await site.call_gate("owner", gate.START_SUCCESSOR, bootstrap)
     return reply
@@ -97,7 +97,7 @@ async def test_longer_mirror_halts_the_log_and_refills_it(site: SimulatedSite) -
     await restore_without_evidence(site, backups)
     await start_shard_until_halted(site)
     assert list_statuses(await site.release_window()) == ["pending"] * 2
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     assert (reply.refilled_count, reply.last_witnessed) == (2, None)
     retried = await site.release_window()
     assert [(each.status, each.payload) for each in retried] == [
@@ -124,7 +124,7 @@ async def test_halt_outlasts_its_leader_while_the_shard_is_down(site: SimulatedS
 
     for host in site.shards:
         host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     for host in site.gates:
         host.start_process()
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
@@ -226,7 +226,7 @@ async def verify_refill_without_witnesses(site: SimulatedSite, backups: list[Any
     await start_shard_until_halted(site)
     for host in site.witnesses:
         host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
 
 
@@ -267,7 +267,7 @@ async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor
     original = await site.release_window(-60)
     await restore_without_evidence(site, backups)
     await start_shard_until_halted(site)
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     assert [each.payload for each in await site.release_window(-60)] == [each.payload for each in original]
 
 
@@ -288,7 +288,7 @@ async def test_restored_gate_finds_its_successor_behind_one_that_delivered_nothi
     await start_shard_until_halted(site)
     for host in site.witnesses:
         host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     assert [each.payload for each in await site.release_window(-160)] == [each.payload for each in original]
 
 
@@ -373,7 +373,7 @@ async def test_standard_witnesses_that_hold_more_halt_the_log(site: SimulatedSit
     assert "standard witnesses report a size of 10" in str(get_halt_reason(site))
     for host in site.shards:
         host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
 
 
@@ -400,7 +400,7 @@ def test_standard_witnesses_halt_an_emptied_log_whose_mirror_is_down() -> None:
         assert "standard witnesses report a size of" in str(get_halt_reason(site))
         for host in site.shards:
             host.start_process()
-        assert (await site.call_gate("owner", gate.RECOVER, Empty())).refilled_count == 5
+        assert (await site.refill_log()).refilled_count == 5
         assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
 
     run_simulation(run_scenario())

@@ -16,7 +16,7 @@ from tests.unit.gate.test_owner_recovery import kill_hosts, restore_hosts, simul
 async def test_recovery_keeps_its_options_beside_another(site, session):
     async def request_plain_recovery(*_):
         with contextlib.suppress(UnavailableError):
-            await session.limit_time(30).call_endpoint(gate.RECOVER, Empty())
+            await session.limit_time(30).call_endpoint(gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
         return []
 
     kill_hosts(site.shards)

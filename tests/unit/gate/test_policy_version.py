@@ -191,7 +191,7 @@ async def test_earlier_pause_of_a_halted_gate_does_not_replace_a_lost_stop(site:
     assert await release_window(site, releaser) == REFUSED
     await site.restore_gates(backups)
     assert await release_window(site, releaser) == ["pending"] * 2
-    await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.refill_log()
     assert await release_window(site, releaser) == REFUSED
 
 

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
 from egressgate.ledger.commands import Pause, Resume
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
@@ -75,7 +74,7 @@ def test_refill_restores_every_receipt(has_backlog: bool) -> None:
             await site.release_window(age_days)
         expected_receipts = list_stored_receipts(site.find_leader())
         await site.restore_gates(backups)
-        await site.call_gate("owner", gate.RECOVER, Empty())
+        await site.refill_log()
         assert list_stored_receipts(site.find_leader()) == expected_receipts
 
     run_scenario()
@@ -95,7 +94,7 @@ async def test_next_leader_restores_the_receipts_of_an_interrupted_refill(site):
         await asyncio.sleep(60)
 
     leader.program.log.get_mirror().commit_receipt = kill_leader
-    await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.refill_log()
     assert not leader.is_running
     await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 64)
     assert list_stored_receipts(site.find_leader()) == expected_receipts
@@ -122,7 +121,7 @@ async def test_refill_of_commands_restores_the_receipt_of_an_undelivered_release
         await asyncio.sleep(60)
 
     leader.program.log.get_mirror().commit_receipt = kill_leader
-    await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.refill_log()
     assert not leader.is_running
     await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 8)
     assert list_stored_receipts(site.find_leader()) == expected_receipts

@@ -69,7 +69,7 @@ async def test_restored_site_halts_signs_nothing_and_is_refilled(site):
     outcomes = await site.release_window()
     assert all(each.status == "pending" and "gate recover" in each.reason for each in outcomes)
     assert "/add-checkpoint" not in site.sent_paths
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     assert (reply.refilled_count, reply.last_witnessed) == (2, None)
     retried = await site.release_window()
     assert [(each.status, each.payload) for each in retried] == [
@@ -87,10 +87,10 @@ async def test_entries_that_the_mirror_lacks_force_a_successor_with_a_spent_peri
     assert list_statuses(await site.release_window()) == ["logged"] * 2
     await site.restore_gates(backups)
     with pytest.raises(UnavailableError):
-        await site.call_gate("owner", gate.RECOVER, Empty(), timeout_seconds=5)
+        await site.refill_log(timeout_seconds=5)
     for host in site.shards:
         host.start_process()
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     assert reply.last_witnessed.size == 8
     for _ in range(2):
         await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
@@ -117,7 +117,7 @@ async def test_successor_must_repeat_an_undelivered_withdrawal(site):
     await site.restore_gates(backups)
     for host in site.shards:
         host.start_process()
-    last_witnessed = (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed
+    last_witnessed = (await site.refill_log()).last_witnessed
     with pytest.raises(RefusedError, match="omits the undelivered withdrawal"):
         await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, last_witnessed))
     withdrawals = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches[0].withdrawals
@@ -127,7 +127,7 @@ async def test_successor_must_repeat_an_undelivered_withdrawal(site):
 
 @simulate_site()
 async def test_healthy_log_refuses_a_successor(site):
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert (await site.refill_log()).last_witnessed is None
     bootstrap = sign_successor(site, site.find_leader().program.log.get_last_witnessed())
     with pytest.raises(RefusedError):
         await site.call_gate("owner", gate.START_SUCCESSOR, bootstrap)
@@ -189,7 +189,7 @@ async def test_override_cannot_refund_the_budget_of_a_restored_site(site):
     with pytest.raises(RefusedError, match="gate recover"):
         await submit_override()
     with pytest.raises(UnavailableError):
-        await site.call_gate("owner", gate.RECOVER, Empty(), timeout_seconds=5)
+        await site.refill_log(timeout_seconds=5)
     await submit_override()
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
 
@@ -215,7 +215,7 @@ async def test_new_witness_urls_let_a_restored_site_halt_and_sign_nothing(site):
     for host in site.witnesses[1:]:
         host.start_process()
     await wait_until(lambda: site.find_leader().program.log.halt_reason)
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed.size == 6
+    assert (await site.refill_log()).last_witnessed.size == 6
     assert not paths & {"/add-checkpoint", "/v1/deliver"}
 
 
@@ -238,7 +238,7 @@ async def test_refill_adopts_the_checkpoint_of_leaves_that_the_backup_held_unwit
     await site.restore_gates(backups)
     for host in site.shards:
         host.start_process()
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
     assert [each.payload for each in await site.release_window(1)] == [each.payload for each in mirrored]
     site.world.time_offset_seconds += 60 * 86_400
@@ -306,7 +306,7 @@ async def test_mandatory_standard_witness_that_alone_is_ahead_permits_a_successo
     await site.restore_gates(backups, is_halt_expected=False)
     for host in site.witnesses[1:]:
         host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is not None
+    assert (await site.refill_log()).last_witnessed is not None
 
 
 @simulate_site()
@@ -374,7 +374,7 @@ async def test_successor_names_the_size_that_standard_witnesses_claim(site):
     await site.restore_gates(backups)
     for host in site.shards:
         host.start_process()
-    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    reply = await site.refill_log()
     assert (reply.last_witnessed.size, reply.last_witnessed.root) == (witnessed_size, "0" * 64)
 
 
@@ -392,7 +392,7 @@ async def test_successor_needs_a_quorum_of_standard_witnesses(site):
     for host in site.shards:
         host.start_process()
     with pytest.raises(UnavailableError):
-        await site.call_gate("owner", gate.RECOVER, Empty())
+        await site.refill_log()
 
 
 def sign_witness_url(site, chain, url: str) -> RosterChange:

@@ -192,17 +192,3 @@ async def test_relay_journals_every_link_of_a_chain_that_the_log_lacks(site):
     await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path, b"body"), 5)
     record = site.gates[1].program.log.read_send_journal(0).records[-1]
     assert (record.earlier_roster_notes, record.roster_note) == (("first link",), "second link")
-
-
-@simulate_site()
-async def test_leader_journals_every_link_of_a_relayed_request_while_a_replica_is_not_upgraded(site):
-    await site.release_window()
-    outbound = (log := site.gates[0].program.log)._replica.outbound
-    outbound.can_relay_branches = lambda: False
-    branch = mock.Mock(notes=(*log.store.state.chain.notes, "first link", "second link"))
-    client = outbound._create_client(1, branch, generation=0)
-    await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path, b"body"), 5)
-    record, relay_record = (host.program.log.read_send_journal(0).records[-1] for host in site.gates[:2])
-    assert (record.earlier_roster_notes, record.roster_note) == (("first link",), "second link")
-    assert (relay_record.url, relay_record.sha256) == (record.url, record.sha256)
-    assert relay_record.earlier_roster_notes is None

@@ -71,7 +71,7 @@ async def test_stop_of_a_restored_gate_does_not_refuse_a_delivered_release(site:
     await site.restore_gates(backups)
     await stop_releases(site)
     assert list_statuses(await site.release_window()) == ["pending"] * 2
-    await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.refill_log()
     assert list_statuses(await site.release_window()) == DELIVERED
     assert list_statuses(await site.release_window(2)) == REFUSED
 

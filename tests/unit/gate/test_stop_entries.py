@@ -89,7 +89,7 @@ async def test_stop_that_no_releaser_has_seen_survives_a_restore(site: Simulated
     await wait_until(lambda: site.get_mirror_size() == 6)
     await site.restore_gates(backups)
     assert await release_window(site, create_releaser(site)) == ["pending"] * 2
-    await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.refill_log()
     assert await release_window(site, create_releaser(site)) == REFUSED
 
 
@@ -136,7 +136,7 @@ def test_refilled_resume_ends_only_the_stop_in_the_backup(
         assert await fetch_stop(site) is not None
         if is_stopped_again:
             await stop_releases(site)
-        await site.call_gate("owner", gate.RECOVER, Empty())
+        await site.refill_log()
         assert list_statuses(await site.release_window()) == expected
 
     run_scenario()

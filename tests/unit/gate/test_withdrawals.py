@@ -7,8 +7,6 @@ import functools
 
 import pytest
 
-from egressgate.api import gate
-from egressgate.api.log import Empty
 from egressgate.errors import InputError, UnavailableError
 from egressgate.gate import commands
 from egressgate.ledger.commands import Pause, Resume, Withdraw
@@ -116,7 +114,7 @@ def test_refill_keeps_the_range(is_undated: bool, monkeypatch: pytest.MonkeyPatc
         site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
         assert list_statuses(await site.release_window(-4)) == DELIVERED
         await site.restore_gates(backups)
-        assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+        assert (await site.refill_log()).last_witnessed is None
         assert list_statuses(await site.release_window(0)) == REFUSED
         assert list_statuses(await site.release_window(-1)) == DELIVERED
 

@@ -6,8 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from egressgate.api.gate import RECOVER, START_SUCCESSOR
-from egressgate.api.log import Empty
+from egressgate.api.gate import START_SUCCESSOR
 from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.owner.policy import build_approval
@@ -127,7 +126,7 @@ def test_successor_refuses_the_sunday_of_a_predecessor_week(first_plan_toml: byt
         await site.restore_gates(backups)
         for host in site.shards:
             host.start_process()
-        reply = await site.call_gate("owner", RECOVER, Empty())
+        reply = await site.refill_log()
         await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
         await advance_days(site, 12)
         ages_days = [end_age_days - count for count in (2, 3, 10)]  # A Saturday and two Sundays.
@@ -156,7 +155,7 @@ def test_successor_refuses_the_sunday_of_a_weekly_plan_in_lost_entries() -> None
         await site.restore_gates(backups)
         for host in site.shards:
             host.start_process()
-        reply = await site.call_gate("owner", RECOVER, Empty())
+        reply = await site.refill_log()
         await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
         await advance_days(site, 12)
         assert await submit_query(site, end_age_days - 2, "tasks")

@@ -8,8 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from egressgate.api.gate import RECOVER, START_SUCCESSOR, ReleaseReply
-from egressgate.api.log import Empty
+from egressgate.api.gate import START_SUCCESSOR, ReleaseReply
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Receipt
 from egressgate.ledger.site_ledger import SiteLedger
@@ -243,7 +242,7 @@ def test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate(outcomes:
         await site.restore_gates(backups)
         for host in site.shards:
             host.start_process()
-        reply = await site.call_gate("owner", RECOVER, Empty())
+        reply = await site.refill_log()
         await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
         report = await site.create_client().dry_run(outcomes, START_DATE)
         assert {estimate.status for estimate in report.estimates} == {"duplicate"}

@@ -5,8 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from egressgate.api.gate import RECOVER, RELEASE
-from egressgate.api.log import Empty
+from egressgate.api.gate import RELEASE
 from egressgate.cli.release import _format_releases
 from egressgate.errors import UnavailableError
 from egressgate.releaser import seal_outcomes
@@ -21,7 +20,7 @@ pytestmark = pytest.mark.usefixtures("inline_threads")
 async def refill_gate(site: ClientSite) -> None:
     kill_hosts(site.gates)
     await site.restore_gates([EMPTY_BACKUP] * len(site.gates))
-    await site.call_gate("owner", RECOVER, Empty())
+    await site.refill_log()
 
 
 @pytest.mark.parametrize(

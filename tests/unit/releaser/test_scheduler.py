@@ -11,8 +11,7 @@ from typing import Any
 
 import pytest
 
-from egressgate.api.gate import RECOVER, START_SUCCESSOR
-from egressgate.api.log import Empty
+from egressgate.api.gate import START_SUCCESSOR
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.owner.policy import build_approval
@@ -339,7 +338,7 @@ async def start_successor_after_restore(site: ClientSite, backups: list[Any]) ->
     await site.restore_gates(backups)
     for host in site.shards:
         host.start_process()
-    reply = await site.call_gate("owner", RECOVER, Empty())
+    reply = await site.refill_log()
     await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
 
 

@@ -460,30 +460,6 @@ def test_retry_of_a_part_that_the_sealed_day_excludes_is_refused(day: Path) -> N
         writer.write_rows([{"unit": "a"}], "a")
 
 
-@pytest.mark.parametrize("failure_count", [1, 2])
-def test_part_that_arrives_after_a_failed_seal_needs_a_list_of_files(
-    tmp_path: Path, day: Path, failure_count: int
-) -> None:
-    def refuse_marker(request: StoreRequest) -> StoreResponse | None:
-        is_marker = request.method == "PUT" and request.path.endswith("/_SUCCESS")
-        return StoreResponse(403) if is_marker and is_failing else None
-
-    write_table(day / "a.egrows", {"unit": ["a"]})
-    with serve_object_store(tmp_path, refuse_marker) as template:
-        url, is_failing = template.format(f"bucket/{day.name}"), True
-        for index in range(failure_count):
-            with pytest.raises(InputError):
-                seal_outcomes(url, ["a.egrows"] if index else None)
-            # A writer of 0.5.0 uploads its part, and only then raises an error for the pending marker.
-            write_table(day / f"refused-{index}.egrows", {"unit": ["b"]})
-        write_table(day / "export.csv", {"unit": ["c"]})
-        is_failing = False
-        with pytest.raises(InputError, match=rf"{failure_count} of OutcomeWriter's parts .*--files-from"):
-            seal_outcomes(url)
-        assert len(seal_outcomes(url, ["a.egrows", "export.csv"]).excluded_files) == failure_count
-        assert count_rows(url) == 2
-
-
 def test_root_of_days_may_link_to_sealed_exports(tmp_path: Path) -> None:
     (root := tmp_path / "days").mkdir()
     for index in (1, 2):
@@ -508,7 +484,7 @@ def test_repeated_seal_takes_a_copied_part(tmp_path: Path, day: Path, copies_met
         response = answer_request(tmp_path / request.path, request)
         return response._replace(headers=(*response.headers, *metadata.get(name, ())))
 
-    metadata = {"refused.egrows": [("x-amz-meta-egressgatesha256", "0" * 64)]}  # As 0.5.0 uploads it.
+    metadata = {}
     write_table(day / "a.egrows", {"unit": ["a"]})
     with serve_object_store(tmp_path, serve_metadata) as template:
         url, is_failing = template.format(f"bucket/{day.name}"), True
@@ -518,11 +494,7 @@ def test_repeated_seal_takes_a_copied_part(tmp_path: Path, day: Path, copies_met
         (tmp_path / writer.write_rows([{"unit": "b"}], "copied")).rename(day / "copied.egrows")
         if not copies_metadata:
             del metadata["copied.egrows"]
-        write_table(day / "refused.egrows", {"unit": ["c"]})
         is_failing = False
-        with pytest.raises(InputError, match=r"1 of OutcomeWriter's parts .* refused\.egrows"):
-            seal_outcomes(url)
-        (day / "refused.egrows").unlink()
         seal_outcomes(url)
         assert count_rows(url) == 2
 

@@ -10,10 +10,9 @@ from egressgate.aggregator.fleet import propose_plan
 from egressgate.aggregator.inventory import fetch_inventory, publish_targeted_proposals
 from egressgate.api import shard
 from egressgate.api.targeted_proposals import TargetedProposal, TargetedProposals
-from egressgate.errors import InputError, UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
-from egressgate.shard import operator_endpoints, replica
-from egressgate.shard.peer_messages import OWN_FEATURES, TARGETED_FEATURE, PeerFeatures
+from egressgate.shard import operator_endpoints
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import PLAN_TOML, SHARD_KEY, VENDOR_KEY
 from tests.unit.aggregator.vendor import TIMEOUT_SECONDS, run_scenario, simulate_vendor
@@ -91,18 +90,3 @@ def test_replaced_proposals_do_not_count_toward_the_size_limit(monkeypatch):
 
     monkeypatch.setattr(operator_endpoints, "MAX_TARGETED_SIZE_BYTES", 1000)
     run_scenario(exceed_limit)
-
-
-def test_shard_with_an_older_replica_takes_only_proposals_to_every_site(monkeypatch):
-    async def propose_both(vendor):
-        await wait_until(
-            lambda: all(host.program.replica.lacks_feature(TARGETED_FEATURE) for host in vendor.shards[0])
-        )
-        fleet = await propose_unit(vendor, "fleet")
-        with pytest.raises(UpgradeNeededError, match="every replica of shard-0"):
-            await propose_unit(vendor, "first", [0])
-        assert await read_proposals(vendor) == [fleet, fleet]
-
-    names = tuple(name for name in OWN_FEATURES.names if name != TARGETED_FEATURE)
-    monkeypatch.setattr(replica, "OWN_FEATURES", PeerFeatures(names))
-    run_scenario(propose_both)

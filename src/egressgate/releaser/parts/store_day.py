@@ -24,16 +24,14 @@ looks for the markers. The part's creator looks for that flag after them, and so
 
 import hashlib
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import compress
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
-from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from egressgate.errors import ConflictError, FileChangedError, InputError
+from egressgate.errors import ConflictError, FileChangedError
 from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
@@ -227,52 +225,13 @@ class StoreDay:
                         or parse_marker(stored_data, path, PENDING_MANIFEST_FORMAT).parts is None
                     ):
                         return
-                    if marker.parts is None and store.find_file(self._marker_path) is None:
-                        entries = store.list_files(str(self.directory))
-                        self.refuse_unconfirmed_parts(
-                            {each.path.removeprefix(f"{self.directory}/"): each for each in entries}
-                        )
                 entry = stored_entry
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
-
-    def refuse_unconfirmed_parts(self, entries: Mapping[str, FileEntry]) -> None:
-        """Raise InputError if a writer of 0.5.0 may have left one of `entries` after a seal that failed.
-
-        Its call then raised an error, but a copy of a confirmed part has the same content and metadata.
-        """
-        if (earlier_parts := self._read_earlier_parts()) is UNSET:
-            return
-        names = sorted(filter(is_writer_part, entries.keys() - earlier_parts))
-        pending_entry = self._store.find_file(self._pending_path) if names else None
-        if pending_entry and self._store.fetch_recorded_digest(pending_entry):  # The store keeps metadata.
-            later_entries = [entries[name] for name in names]
-            names = list(compress(names, map_requests(self._store.is_old_upload, later_entries, False)))
-        if names:
-            raise InputError(
-                f"{self.directory}: {len(names):,} of OutcomeWriter's parts arrived after `outcomes seal` "
-                f"had started, such as {names[0]}, and their writes may have failed; list the files whose "
-                "writes were confirmed with `outcomes seal --files-from`"
-            )
-
-    def _read_earlier_parts(self) -> tuple[str, ...] | UnsetType:
-        """Return the parts that no writer left with an error, if a seal has failed or is running."""
-        marker = self._read_pending_marker() or Marker()
-        if marker.egressgate_format == PENDING_MANIFEST_FORMAT and marker.earlier_parts is UNSET:
-            return (*(marker.parts or ()), *(marker.excluded_paths or ()))  # It precedes the second listing.
-        return marker.earlier_parts
 
     def replace_marker(self, manifest: Marker, confirm_manifest: Callable[[], Marker]) -> None:
         """Complete the day with `confirm_manifest` as step 2. If it raises, completion stays pending."""
         store, path = self._store, self._marker_path
-        earlier_parts = self._read_earlier_parts()
-        pending_marker = replace(
-            manifest, egressgate_format=PENDING_MANIFEST_FORMAT, earlier_parts=earlier_parts
-        )
-        self._create_pending_marker(pending_marker)
-        if earlier_parts is UNSET:  # From now on, a writer of 0.5.0 raises an error, but leaves its part.
-            paths = (entry.path for entry in store.list_files(str(self.directory)))
-            names = tuple(each.removeprefix(f"{self.directory}/") for each in paths if is_writer_part(each))
-            self._create_pending_marker(replace(pending_marker, earlier_parts=names))
+        self._create_pending_marker(replace(manifest, egressgate_format=PENDING_MANIFEST_FORMAT))
         replaced_entry = store.find_file(path)  # A later marker may confirm a part that step 2 did not list.
         marker = confirm_manifest()
         try:

@@ -14,8 +14,7 @@ from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1
-# Of the pending marker of `outcomes seal`. A writer of 0.5.0 refuses it, and would otherwise list every file.
-PENDING_MANIFEST_FORMAT = 2
+PENDING_MANIFEST_FORMAT = 2  # Of the pending marker of `outcomes seal`.
 MAX_LIST_SIZE_BYTES = 2**28  # Of a marker, or of any other list of files.
 # OutcomeWriter 0.3.0 and 0.4.0 stored a marker of more than this size after a padded head without the list.
 _HEAD_SIZE_BYTES, _HEAD_PREFIX = 2**20, b'{"egressgate_continued"'
@@ -46,10 +45,6 @@ class Marker(msgspec.Struct, frozen=True):
     writer_tables: TableSchemas = msgspec.field(default=msgspec.UNSET, name="egressgate_writer_tables")
     # The producer named each file, so the name of a copy, which may come from a cell, holds no day back.
     has_named_files: bool = msgspec.field(default=False, name="egressgate_named_files")
-    # Only in a store's pending manifest: the parts that existed after it. No later part was confirmed.
-    earlier_parts: tuple[str, ...] | msgspec.UnsetType = msgspec.field(
-        default=msgspec.UNSET, name="egressgate_earlier_parts"
-    )
 
     @property
     def is_manifest(self) -> bool:
@@ -72,7 +67,7 @@ class _TablePart(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class _StoredMarker(Marker, frozen=True):
-    """A releaser of 0.4.0 reads each path in the inherited fields as a file of the main table."""
+    """The inherited fields list only the files of the main table."""
 
     table_parts: dict[str, _TablePart] | msgspec.UnsetType = msgspec.field(
         default=msgspec.UNSET, name="egressgate_table_parts"

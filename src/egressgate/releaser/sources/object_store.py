@@ -36,7 +36,7 @@ Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _DIGEST_ATTRIBUTE = "egressgatesha256"  # Azure allows no hyphen in the name, and proxies drop an underscore.
-_WRITER_ATTRIBUTE = "egressgatewriter"  # Uploads of 0.5.0 and earlier have only the digest.
+_WRITER_ATTRIBUTE = "egressgatewriter"  # Without it, `outcomes seal` of 0.6.0 doubts a part.
 _MAX_BODY_RETRY_COUNT = 2
 _UPLOAD_HEDGE_DELAY_SECONDS = 10
 _UPLOAD_BACKOFFS_SECONDS = (0.025, 0.1, 0.5, *[2] * 15)
@@ -206,11 +206,6 @@ class ObjectStore:
     def fetch_recorded_digest(self, entry: FileEntry) -> str | None:
         """Return the SHA-256 digest that `write_file` stored with this version of an object, if any."""
         return self._fetch_version_attributes(entry).get(_DIGEST_ATTRIBUTE)
-
-    def is_old_upload(self, entry: FileEntry) -> bool:
-        """Return whether the object has the metadata of an upload by 0.5.0 or earlier."""
-        attributes = self._fetch_version_attributes(entry)
-        return _DIGEST_ATTRIBUTE in attributes and _WRITER_ATTRIBUTE not in attributes
 
     def _fetch_version_attributes(self, entry: FileEntry) -> dict[str, str]:
         with suppress(FileNotFoundError):

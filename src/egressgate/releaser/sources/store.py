@@ -22,7 +22,7 @@ class StoreOutageError(InputError):
 
 
 class RetryableStoreError(UnavailableError, InputError):
-    """What a producer gets for an outage. It is also an InputError, which programs for 0.5.0 catch."""
+    """What a producer gets for an outage. A handler of either base class catches it."""
 
 
 class FileEntry(NamedTuple):
