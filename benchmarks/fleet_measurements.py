@@ -19,7 +19,28 @@ def compute_percentile(values: Sequence[float], fraction: float) -> float:
 
 
 def label_processes(nodes: Iterable[NodeStatus]) -> dict[int, str]:
-    return {node.pid: f"{node.role}-leader" if node.is_leader else node.role for node in nodes if node.pid}
+    """Return the label of each running node's process, and of each of its worker processes."""
+    child_pids, labels = _read_child_pids(), {}
+    for node in nodes:
+        if node.pid:
+            labels[node.pid] = f"{node.role}-leader" if node.is_leader else node.role
+            labels |= dict.fromkeys(_list_descendants(node.pid, child_pids), f"{node.role}-worker")
+    return labels
+
+
+def _read_child_pids() -> dict[int, list[int]]:
+    """Return the children by their parent's ID. Not every kernel has /proc/PID/task/TID/children."""
+    child_pids = collections.defaultdict(list)
+    for name in filter(str.isdigit, os.listdir("/proc")):  # noqa: PTH208
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{name}/stat").read_bytes().rpartition(b")")[2].split()
+            child_pids[int(fields[1])].append(int(name))
+    return child_pids
+
+
+def _list_descendants(pid: int, child_pids: Mapping[int, list[int]]) -> list[int]:
+    children = child_pids.get(pid, [])
+    return [*children, *(pid for child in children for pid in _list_descendants(child, child_pids))]
 
 
 def read_cpu_seconds(pids: Iterable[int]) -> dict[int, float]:

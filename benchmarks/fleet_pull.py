@@ -145,7 +145,7 @@ def main() -> None:
     parser.add_argument("--pulls", type=int, default=3, help="each is of a new version")
     parser.add_argument("--vendor-mbit", type=int, default=links.VENDOR_RATE_MBIT)
     parser.add_argument("--seed", type=int, default=1)
-    parser.set_defaults(shards=1, witnesses=4, no_phases=True)
+    parser.set_defaults(shards=1, witnesses=4, port_offset=0, no_phases=True)
     arguments = parser.parse_args()
     links.enter_emulated_network(__spec__.name)
     site_links, failure_count = links.choose_links(arguments.sites, arguments.seed), 0

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.fleet_measurements import read_cpu_seconds, sum_metric
+from benchmarks.fleet_measurements import label_processes, read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
 from benchmarks.shard_history import TIMEOUT_SECONDS, add_history, list_replicas
 from benchmarks.shard_refill import measure_cpu_seconds
@@ -86,7 +86,7 @@ async def time_run(
         if name == "erasing_night_seconds":
             erasure = asyncio.create_task(time_erasure(vendor, erased_log, arguments.nights))
             await wait_for_phase(nodes[0], result["phase"])
-        start_time, cpu_seconds = time.monotonic(), read_cpu_seconds(node.pid for node in nodes)
+        cpu_seconds, start_time = read_cpu_seconds(label_processes(nodes)), time.monotonic()
         await asyncio.gather(*(run_night() for run_night in nights))
         result[name] = round(time.monotonic() - start_time, 3)
         result[name.replace("seconds", "shard_cpu_seconds")] = measure_cpu_seconds(cpu_seconds)

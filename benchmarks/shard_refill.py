@@ -20,7 +20,7 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.fleet_measurements import read_cpu_seconds, sum_metric
+from benchmarks.fleet_measurements import label_processes, read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import ScriptedSite, Vendor
 from benchmarks.shard_history import add_history, list_replicas
 from egressgate.cluster.control import Cluster, NodeStatus
@@ -82,7 +82,7 @@ async def time_refill(cluster: Cluster, nodes: Sequence[NodeStatus], run_index: 
         shutil.rmtree(emptied.data_dir)
         await asyncio.to_thread(cluster.start_nodes, [emptied.name])
         start_time, first_night = time.monotonic(), len(night_seconds)
-        cpu_seconds = read_cpu_seconds(node.pid for node in nodes[1:])
+        cpu_seconds = read_cpu_seconds(label_processes(nodes[1:]))
         while not await asyncio.to_thread(is_refilled, emptied):  # noqa: ASYNC110
             await asyncio.sleep(0.1)
         result = {

@@ -132,9 +132,9 @@ def filter_packets(rules: str) -> Iterator[None]:
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     sites = list_fleet(directory, directory, arguments)
     file = describe_payload(bytes(count_payload_bytes(sites[0].build_plan())))
-    links.create_links(site_links := [site.link for site in sites], directory, "site-router", "vendor-router")
-    links.VENDOR_RATE_MBIT = arguments.vendor_mbit
-    links.limit_vendor_rate("vendor-router")
+    site_links = [site.link for site in sites]
+    links.create_links(site_links, directory, "site-router", "vendor-router", arguments.mtu)
+    links.limit_vendor_rate("vendor-router", arguments.vendor_mbit, arguments.mtu)
     provision_nodes(directory, sites[:1], ("vendor0", "vendor1", "vendor2"), arguments)
     nodes = Cluster(directory).nodes
     replicas = [node for node in nodes if node.group == "shard-0"]
@@ -184,12 +184,11 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add_fleet_arguments(parser)
-    parser.add_argument("--vendor-mbit", type=int, default=links.VENDOR_RATE_MBIT)
     parser.add_argument("--modes", nargs="+", choices=("chunks", "plain"), default=["chunks", "plain"])
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=["none"])
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
-    links.enter_emulated_network(__spec__.name)
+    links.enter_emulated_network(__spec__.name, arguments.mtu)
     with tempfile.TemporaryDirectory(prefix="shared-link-") as directory:
         run_benchmark(arguments, Path(directory))
 

@@ -34,7 +34,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks import scripted_adapters
-from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, sum_metric
+from benchmarks.fleet_measurements import compute_percentile, label_processes, read_cpu_seconds, sum_metric
 from benchmarks.scripted_site import Round, ScriptedSite, Vendor, disable_timers
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
@@ -108,7 +108,7 @@ def read_counters(nodes: Sequence[NodeStatus], *, is_start: bool = True) -> dict
     counters = {}
     for role, (label, operation) in _ROLES.items():
         if members := [node for node in nodes if node.role == role]:
-            cpu_seconds = read_cpu_seconds(node.pid for node in members)
+            cpu_seconds = read_cpu_seconds(label_processes(members))
             counters[label, operation] = sum_metric(members, f"{label}_{operation}_total")
             counters |= {(label, name): sum_metric(members, f"http_{name}_total") for name in _HTTP_COUNTERS}
             cpu_seconds = read_cpu_seconds(cpu_seconds) if is_start else cpu_seconds

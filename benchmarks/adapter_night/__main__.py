@@ -1,6 +1,6 @@
 """The adapter night: every site releases 39 statistics and one adapter at once, over its own link.
 
-    python -m benchmarks.adapter_night [--forms api serve command] [--fault-nights 1] [--zone-nights 1]
+    python -m benchmarks.adapter_night [--forms api serve command] [--fault-nights 1] [--slow-nights 1]
     python -m benchmarks.adapter_night --sites 20 --contracts 150
 
 It needs root, cc, tc and nft, and runs in the private network of `emulated_hosts/run`. The defaults write
@@ -30,8 +30,9 @@ from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.nights import run_night, start_clients
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
 from benchmarks.adapter_night.power_loss import unmount_disks
-from benchmarks.adapter_night.report import format_summary, print_night
+from benchmarks.adapter_night.report import format_summary
 from benchmarks.adapter_night.roofline import compute_roofline, measure_rates
+from benchmarks.adapter_night.timeline import print_night
 from benchmarks.fleet_night import QUERY_COUNT
 from egressgate.cluster.control import Cluster
 
@@ -46,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nights", type=int, default=3, help="of each form")
     parser.add_argument("--fault-nights", type=int, default=0, help="more API nights, with faults")
     parser.add_argument("--zone-nights", type=int, default=0, help="more API nights, which lose a zone")
+    parser.add_argument("--slow-nights", type=int, default=0, help="more API nights, with a slow zone")
     parser.add_argument("--idle-seconds", type=float, default=5, help="the pause before each night")
     parser.add_argument("--input-directory", type=Path, help="default: TMPDIR, which has the nodes' data")
     parser.add_argument("--output", type=Path, help="write the roofline and every site's phases as JSON")
@@ -70,19 +72,20 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     sites = list_fleet(directory, input_directory, arguments)
     check_free_space(sites, input_directory)
     rates = measure_rates(directory)
-    roofline = compute_roofline(sites, rates, len(os.sched_getaffinity(0)))
+    roofline = compute_roofline(sites, sites, rates, len(os.sched_getaffinity(0)), arguments.vendor_mbit)
     header = {
         "input_bytes": count_gradient_bytes(sites),
         "rates": asdict(rates),
-        "roofline": asdict(roofline),
+        "roofline": roofline.list_terms(),
     }
     print(json.dumps(header), flush=True)
 
-    link_pids = links.create_links([site.link for site in sites], directory, "site-router", "vendor-router")
-    links.limit_vendor_rate("vendor-router")
+    site_links = [site.link for site in sites]
+    link_pids = links.create_links(site_links, directory, "site-router", "vendor-router", arguments.mtu)
+    links.limit_vendor_rate("vendor-router", arguments.vendor_mbit, arguments.mtu)
     provision_nodes(directory, sites, ("vendor0", "vendor1", "vendor2"), arguments)
     write_days(sites)
-    machine = Machine(Cluster(directory), sites, sites, link_pids)
+    machine = Machine("local", Cluster(directory), sites, sites, link_pids)
     stack.callback(unmount_disks, machine.cluster)
     stack.callback(machine.cluster.stop_nodes)
     start_nodes(machine.cluster)
@@ -90,7 +93,8 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     os.sync()  # Writing the inputs back to disk would otherwise compete with the replicas' syncs.
 
     records = []
-    kinds = ["faults"] * arguments.fault_nights + ["zone"] * arguments.zone_nights
+    kinds = ["slow"] * arguments.slow_nights + ["faults"] * arguments.fault_nights
+    kinds += ["zone"] * arguments.zone_nights
     for index, kind in enumerate(arguments.forms * arguments.nights + kinds):
         lead_seconds = arguments.idle_seconds + (arguments.read_lead_seconds + 1 if kind == "serve" else 0)
         records.append(run_night(machine, clients, index, kind, arguments, lead_seconds=lead_seconds))
@@ -108,7 +112,7 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
 
 def main() -> None:
     arguments = parse_arguments()
-    links.enter_emulated_network(__package__)
+    links.enter_emulated_network(__package__, arguments.mtu)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The launcher and the clients' server fork after importing it.
     with contextlib.ExitStack() as stack:
         is_passed = run_benchmark(arguments, stack)

@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from benchmarks.adapter_night.inputs import AdapterSite, list_adapter_sites
+from benchmarks.adapter_night.links import ETHERNET_MTU, VENDOR_RATE_MBIT
 
 
 def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,6 +14,13 @@ def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dtype", choices=("float32", "float16", "bfloat16"), default="float32")
     parser.add_argument("--format", choices=("parts", "parquet", "arrow"), default="parts")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--vendor-mbit", type=int, default=VENDOR_RATE_MBIT, help="the vendor's link")
+    parser.add_argument(
+        "--mtu", type=int, default=ETHERNET_MTU, help="9000 needs less CPU time for each byte"
+    )
+    parser.add_argument(
+        "--port-offset", type=int, default=0, help="such as 100, for a second fleet on the same machines"
+    )
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--witnesses", type=int, default=6, help="in three zones")
     parser.add_argument("--epsilon", help="default: the product's; 1e6 tightens the check of released values")

@@ -104,12 +104,13 @@ def main() -> None:
     add_comparison_arguments(parser)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     arguments = parser.parse_args()
-    links.enter_emulated_network(__spec__.name)
+    links.enter_emulated_network(__spec__.name, arguments.mtu)
     with tempfile.TemporaryDirectory(prefix="adapter-night-") as name:
         directory = Path(name)
         fleet = list_fleet(directory, directory, arguments)
-        pids = links.create_links([site.link for site in fleet], directory, "site-router", "vendor-router")
-        links.limit_vendor_rate("vendor-router")
+        site_links = [site.link for site in fleet]
+        pids = links.create_links(site_links, directory, "site-router", "vendor-router", arguments.mtu)
+        links.limit_vendor_rate("vendor-router", arguments.vendor_mbit, arguments.mtu)
         write_certificate(directory, "vendor0")
         for system in arguments.systems:
             with links.use_host("vendor0"):

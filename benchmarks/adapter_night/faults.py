@@ -14,11 +14,13 @@ from benchmarks.adapter_night.inputs import count_payload_bytes
 from benchmarks.adapter_night.links import Link, use_host
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.power_loss import cut_power, move_to_own_disk
+from benchmarks.adapter_night.slow_machine import slow_processes
 from benchmarks.fault_matrix.injection import install_rules, reset_connections
+from benchmarks.fleet_measurements import label_processes
 from egressgate.cluster.topology import Node
 
 _LOSS_RULE = "numgen random mod 1000 < 5 drop"
-_POWER_LOSS_NODE_NAME = "shard-0-1"  # Its host is also the zone that is lost.
+_POWER_LOSS_NODE_NAME = "shard-0-1"  # Its host is also the zone that is lost or slow.
 
 
 class _Trigger(NamedTuple):
@@ -32,7 +34,8 @@ class PeakFaults:
     """Closing `stack` ends the faults, after which the killed nodes may start.
 
     "faults" kills or pauses 10% of gate leaders, resets another 10% of sites, drops 0.5% of the sites'
-    packets each way, and cuts a shard replica's power. "zone" cuts a vendor host's. Other kinds have none.
+    packets each way, and cuts a shard replica's power. "zone" cuts a vendor host's. "slow" runs that host's
+    nodes at a quarter of their speed for the whole night. Other kinds have none.
     """
 
     def __init__(self, machine: Machine, kind: str, seed: int, stack: contextlib.ExitStack) -> None:
@@ -46,6 +49,11 @@ class PeakFaults:
         [replica] = cluster.topology.select_by_name([_POWER_LOSS_NODE_NAME])
         if kind == "zone" and replica in cluster.nodes:
             self._add_power_loss("zone", cluster.topology.select_by_host(replica.host))
+        if kind == "slow" and replica in cluster.nodes:
+            names = {node.name for node in cluster.topology.select_by_host(replica.host)}
+            pids = label_processes(node for node in cluster.get_status() if node.name in names)
+            slow_processes(pids, stack)
+            self._counts["slow_processes"] = len(pids)
         if kind == "faults" and replica in cluster.nodes:
             move_to_own_disk(cluster, replica)
             self._add_power_loss("power", [replica])

@@ -8,6 +8,9 @@ report     once, on the files that `collect` wrote
 compare    on every started machine: Flower or plain TCP, whose server on the first vendor host prints times
 
 `start` enables forwarding and adds namespaces and nftables rules, which stay, so use disposable machines.
+Each site machine limits its uploads to its sites' fair share of --vendor-mbit. To alternate between two
+versions, provision a second --dir with another --port-offset and the same --input-directory: both fleets then
+use the same inputs and links.
 """
 
 import argparse
@@ -26,6 +29,7 @@ import msgspec
 
 from benchmarks.adapter_night import comparison, links
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
+from benchmarks.adapter_night.fair_sharing import compute_link_share
 from benchmarks.adapter_night.history import check_site_histories
 from benchmarks.adapter_night.inputs import write_days
 from benchmarks.adapter_night.machine import Machine, find_interface
@@ -36,13 +40,13 @@ from benchmarks.adapter_night.nights import (
     start_clients,
 )
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
-from benchmarks.adapter_night.report import AdapterNightRecord, format_summary, print_night
+from benchmarks.adapter_night.report import AdapterNightRecord, format_summary
 from benchmarks.adapter_night.roofline import Rates, Roofline, compute_roofline, measure_rates
-from benchmarks.adapter_night.timeline import format_timeline
+from benchmarks.adapter_night.timeline import print_night
 from benchmarks.fleet_night import QUERY_COUNT
 from egressgate.cluster.control import Cluster
 
-_FLEET_FILE_NAME, _SETUP_FILE_NAME = "fleet.json", "setup.json"
+_FLEET_FILE_NAME = "fleet.json"
 
 
 @dataclass(frozen=True)
@@ -74,14 +78,18 @@ def load_machine(directory: Path, host: str) -> Machine:
     options = load_options(directory)
     fleet = list_fleet(directory, Path(options.input_directory), options)
     if host in options.vendor_hosts:
-        return Machine(Cluster(directory, host), fleet, [], [], find_interface(options.site_hosts[0]))
+        return Machine(host, Cluster(directory, host), fleet, [], [], find_interface(options.site_hosts[0]))
     cluster, sites = Cluster(directory), fleet[options.site_hosts.index(host) :: len(options.site_hosts)]
     cluster.nodes = [node for site in sites for node in cluster.topology.select_by_host(site.link.host)]
-    return Machine(cluster, fleet, sites, [])
+    return Machine(host, cluster, fleet, sites, [])
 
 
-def load_setup(directory: Path) -> SiteMachineSetup:
-    return msgspec.json.decode((directory / _SETUP_FILE_NAME).read_bytes(), type=SiteMachineSetup)
+def get_setup_file(directory: Path, host: str) -> Path:
+    return Path(load_options(directory).input_directory, f"{host}-setup.json")
+
+
+def load_setup(directory: Path, host: str) -> SiteMachineSetup:
+    return msgspec.json.decode(get_setup_file(directory, host).read_bytes(), type=SiteMachineSetup)
 
 
 def enter_machine(directory: Path, host: str) -> Machine:
@@ -90,20 +98,32 @@ def enter_machine(directory: Path, host: str) -> Machine:
     if not machine.sites:
         return machine
     links.enter_host(f"{host}-router")
-    return replace(machine, link_pids=load_setup(directory).link_pids)
+    return replace(machine, link_pids=load_setup(directory, host).link_pids)
+
+
+def create_network(machine: Machine, directory: Path) -> list[int]:
+    """Create the links of a site machine, and return their processes' IDs."""
+    options, site_links = load_options(directory), [site.link for site in machine.sites]
+    site_router, vendor_router = f"{machine.name}-router", f"{machine.name}-vendor-router"
+    links.create_routers(site_router, vendor_router, options.mtu)
+    share_mbit = compute_link_share(
+        [link.rate_mbit for link in site_links],
+        [site.link.rate_mbit for site in machine.fleet],
+        options.vendor_mbit,
+    )
+    links.limit_vendor_rate(vendor_router, share_mbit, options.mtu)
+    return links.create_links(site_links, directory, site_router, vendor_router, options.mtu)
 
 
 def start_machine(arguments: argparse.Namespace) -> None:
     directory, host = arguments.dir, arguments.host
-    sites = load_machine(directory, host).sites
+    machine = load_machine(directory, host)
     if not (links.NAMESPACE_DIRECTORY / host).exists():
         subprocess.run(["ip", "netns", "attach", host, str(os.getpid())], check=True)
-    if sites and not (directory / _SETUP_FILE_NAME).exists():
-        links.create_site_router(f"{host}-router")
-        link_pids = links.create_links([site.link for site in sites], directory, f"{host}-router", host)
-        setup = SiteMachineSetup(measure_rates(directory), link_pids)
-        write_days(sites)
-        (directory / _SETUP_FILE_NAME).write_bytes(msgspec.json.encode(setup))
+    if machine.sites and not (setup_file := get_setup_file(directory, host)).exists():
+        setup = SiteMachineSetup(measure_rates(directory), create_network(machine, directory))
+        write_days(machine.sites)
+        setup_file.write_bytes(msgspec.json.encode(setup))
     start_nodes(enter_machine(directory, host).cluster)
     os.sync()
 
@@ -146,11 +166,9 @@ def collect_results(arguments: argparse.Namespace) -> None:
         with contextlib.ExitStack() as stack:
             clients = start_clients(machine.sites, arguments, stack)
             violations = list(map(str, check_site_histories(machine.sites, results, clients).violations))
-        rates, core_count = load_setup(arguments.dir).rates, len(os.sched_getaffinity(0))
-        local, fleet = (
-            compute_roofline(sites, rates, core_count) for sites in (machine.sites, machine.fleet)
-        )
-        roofline = replace(fleet, cpu_seconds=local.cpu_seconds, disk_seconds=local.disk_seconds)
+        rates, core_count = load_setup(arguments.dir, arguments.host).rates, len(os.sched_getaffinity(0))
+        vendor_mbit = load_options(arguments.dir).vendor_mbit
+        roofline = compute_roofline(machine.sites, machine.fleet, rates, core_count, vendor_mbit)
     for result in results:
         result.calls.clear()
     arguments.output.write_bytes(
@@ -164,7 +182,7 @@ def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
     sample_index = math.ceil(max(result.seconds for result in results) / CPU_SAMPLE_INTERVAL_SECONDS)
     cpu_seconds, faults = Counter[str](), Counter[str]()
     for part in parts:
-        samples = part.measurements["cpu_samples"]
+        samples = part.machines[0].cpu_samples
         cpu_seconds.update(samples[: sample_index + 1][-1])
         faults.update(part.measurements["faults"])
         if len(samples) < sample_index:  # --duration-seconds was too short.
@@ -179,14 +197,18 @@ def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
     for name in ("final_mib", "peak_mib"):
         measurements[name] = sum((Counter(part.measurements[name]) for part in parts), Counter())
     polls = [poll for part in parts for poll in part.polls]
-    return replace(parts[0], results=results, polls=polls, measurements=measurements)
+    machines = [machine for part in parts for machine in part.machines]
+    return replace(parts[0], results=results, polls=polls, measurements=measurements, machines=machines)
 
 
 def report_results(arguments: argparse.Namespace) -> None:
     machines = [msgspec.json.decode(path.read_bytes(), type=MachineResults) for path in arguments.files]
     rooflines = [machine.roofline for machine in machines if machine.roofline]
-    roofline = max(rooflines, key=lambda each: each.compute_seconds("api"))
-    print(msgspec.json.encode({"roofline": roofline}).decode())
+    roofline = replace(
+        max(rooflines, key=lambda roofline: roofline.compute_seconds("api")),
+        site_limits={site: limit for roofline in rooflines for site, limit in roofline.site_limits.items()},
+    )
+    print(json.dumps({"roofline": roofline.list_terms()}))
     parts = [night for machine in machines for night in machine.nights]
     records = [
         merge_records([part for part in parts if part.start_time == start_time])
@@ -196,7 +218,6 @@ def report_results(arguments: argparse.Namespace) -> None:
     violation_count, expected_count = len(errors), QUERY_COUNT * machines[0].fleet_site_count
     for index, record in enumerate(records):
         print_night(record, roofline)
-        print(format_timeline([part for part in parts if part.start_time == record.start_time]))
         if (count := sum(result.delivered_count for result in record.results)) != expected_count:
             errors.append(f"night {index} has {count} delivered releases instead of {expected_count}")
     print(f"{violation_count} violations\n{format_summary(records, roofline)}")
@@ -227,7 +248,7 @@ def main() -> None:
     provision.add_argument("--input-directory", type=Path, required=True, help="on each of --site-hosts")
     add_night_arguments(night)
     night.add_argument(
-        "--kinds", nargs="+", choices=("api", "serve", "command", "faults", "zone"), default=["api"]
+        "--kinds", nargs="+", choices=("api", "serve", "command", "faults", "zone", "slow"), default=["api"]
     )
     night.add_argument("--start-time", type=float, required=True, help="of the first night, in POSIX seconds")
     night.add_argument("--duration-seconds", type=float, default=35, help="faults then end, and checks start")

@@ -22,7 +22,6 @@ from egressgate.releaser.parts.tensor_cells import TensorValues
 
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39
-_REFERENCE_FILE_NAME = "reference.npz"
 _CLIP_NORM = 1.0
 # The attention projections of Qwen2.5-0.5B. Their LoRA has 192 tensors, and 135,168 values for each rank.
 _LAYER_COUNT, _HIDDEN_SIZE = 24, 896
@@ -174,11 +173,11 @@ def write_days(sites: Sequence[AdapterSite]) -> None:
 
 
 def _write_day_and_reference(site: AdapterSite) -> None:
-    np.savez(site.directory / _REFERENCE_FILE_NAME, **write_day(site, datetime.date(2000, 1, 1)))
+    np.savez(site.outcome_file.with_suffix(".npz"), **write_day(site, datetime.date(2000, 1, 1)))
 
 
 def load_reference(site: AdapterSite) -> Reference:
-    with np.load(site.directory / _REFERENCE_FILE_NAME) as arrays:
+    with np.load(site.outcome_file.with_suffix(".npz")) as arrays:
         return dict(arrays)
 
 

@@ -14,11 +14,14 @@ from pathlib import Path
 
 EMULATED_HOSTS_DIRECTORY = Path(__file__).parents[1] / "emulated_hosts"
 NAMESPACE_DIRECTORY = Path("/run/netns")
+_FORWARDING_FILE = Path("/proc/sys/net/ipv4/ip_forward")
 RATES_MBIT = (4, 10, 30, 100, 300, 1000)
 ROUND_TRIPS_MS = (20, 40, 80, 150, 250)
 WORST_LINK_COUNT = 10
 VENDOR_RATE_MBIT = 1000
 BYTES_PER_MBIT = 125_000
+ETHERNET_MTU = 1500
+_INITIAL_WINDOW_BYTES = 10 * ETHERNET_MTU
 _ROUTER_ADDRESS = "192.0.2.254"
 SITE_PREFIX = "198.18.0.0/16"
 # Neighbour entries are permanent, because all namespaces share a limit of 1,024 dynamic ones.
@@ -46,54 +49,59 @@ def choose_links(site_count: int, seed: int) -> list[Link]:
     return links
 
 
-def enter_emulated_network(module_name: str) -> None:
+def enter_emulated_network(module_name: str, mtu: int = ETHERNET_MTU) -> None:
     """Run the module again under `emulated_hosts/run`, unless this process is already there."""
     if subprocess.check_output(["ip", "netns", "identify"], text=True).strip() != "site-router":
         # The link of `run` gets no delay, and carries only this process's own requests.
         script = EMULATED_HOSTS_DIRECTORY / "run"
-        os.execv(script, [script, "0", sys.executable, "-m", module_name, *sys.argv[1:]])
+        command = [script, "0", sys.executable, "-m", module_name, *sys.argv[1:]]
+        os.execve(script, command, os.environ | {"MTU": str(mtu)})
 
 
-def create_links(links: Sequence[Link], directory: Path, site_router: str, vendor_router: str) -> list[int]:
+def create_links(
+    links: Sequence[Link], directory: Path, site_router: str, vendor_router: str, mtu: int = ETHERNET_MTU
+) -> list[int]:
     """Return the delay processes' IDs. The routers limit the rates, so senders get no local backpressure."""
     program = directory / "delay_link"
     subprocess.run(["cc", "-O2", "-o", program, EMULATED_HOSTS_DIRECTORY / "delay_link.c"], check=True)
     with use_host(site_router):
-        pids = [_create_delay(program, round_trip_ms, vendor_router) for round_trip_ms in ROUND_TRIPS_MS]
+        pids = [_create_delay(program, round_trip_ms, vendor_router, mtu) for round_trip_ms in ROUND_TRIPS_MS]
         for index, link in enumerate(links, 1):
-            _create_host(link.host, f"access{index}")
-            _limit_rate(site_router, f"up{link.round_trip_ms}", "src", link, index)
-            _limit_rate(vendor_router, f"down{link.round_trip_ms}", "dst", link, index)
+            _create_host(link.host, f"access{index}", mtu)
+            _limit_rate(site_router, f"up{link.round_trip_ms}", "src", link, index, mtu)
+            _limit_rate(vendor_router, f"down{link.round_trip_ms}", "dst", link, index, mtu)
     return pids
 
 
-def limit_vendor_rate(vendor_router: str) -> None:
-    bucket = f"rate {VENDOR_RATE_MBIT}mbit burst {_compute_burst_bytes(VENDOR_RATE_MBIT)} latency 50ms"
+def limit_vendor_rate(vendor_router: str, rate_mbit: float, mtu: int) -> None:
+    bucket = f"rate {rate_mbit:.3f}mbit burst {_compute_burst_bytes(rate_mbit, mtu)} latency 50ms"
     _run_batch("tc", vendor_router, f"qdisc add dev lan root tbf {bucket}")
 
 
-def create_site_router(site_router: str) -> None:
-    """Make the caller's namespace the vendor router. The sites' packets leave it with its own address."""
-    # This link is unshaped, and carries only the requests of processes on the router itself.
-    _run_batch(
-        "ip",
-        None,
-        f"netns add {site_router}",
-        f"link add sites up type veth peer eth0 netns {site_router}",
-        "address add 198.18.255.1/30 dev sites",
-    )
-    _run_batch(
-        "ip",
-        site_router,
-        "link set lo up",
-        "link set eth0 up",
-        "address add 198.18.255.2/30 dev eth0",
-        "route add default via 198.18.255.1",
-    )
-    forwarding_file = Path("/proc/sys/net/ipv4/ip_forward")
-    forwarding_file.write_text("1")
-    with use_host(site_router):
-        forwarding_file.write_text("1")
+def create_routers(site_router: str, vendor_router: str, mtu: int) -> None:
+    """Attach both routers to the caller's namespace, which the sites' packets leave with its own address."""
+    # The site router's link is unshaped, and carries only the requests of processes on that router itself.
+    for router, device, address_offset in ((site_router, "sites", 0), (vendor_router, "vendor", 4)):
+        own_address, router_address = (f"198.18.255.{address_offset + index}" for index in (1, 2))
+        _run_batch(
+            "ip",
+            None,
+            f"netns add {router}",
+            f"link add {device} up mtu {mtu} type veth peer lan mtu {mtu} netns {router}",
+            f"address add {own_address}/30 dev {device}",
+        )
+        _run_batch(
+            "ip",
+            router,
+            "link set lo up",
+            "link set lan up",
+            f"address add {router_address}/30 dev lan",
+            f"route add default via {own_address}",
+        )
+        with use_host(router):
+            _FORWARDING_FILE.write_text("1")
+    _run_batch("ip", None, f"route add {SITE_PREFIX} via {router_address}")
+    _FORWARDING_FILE.write_text("1")
     rules = f"""table ip adapter_night_nat {{ chain postrouting {{
         type nat hook postrouting priority srcnat
         ip saddr {SITE_PREFIX} ip protocol tcp masquerade to :32768-60999
@@ -101,7 +109,7 @@ def create_site_router(site_router: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
-def _create_delay(program: Path, round_trip_ms: int, vendor_router: str) -> int:
+def _create_delay(program: Path, round_trip_ms: int, vendor_router: str, mtu: int) -> int:
     uplink, downlink, table = f"up{round_trip_ms}", f"down{round_trip_ms}", 1000 + round_trip_ms
     prefix = f"198.18.{16 * ROUND_TRIPS_MS.index(round_trip_ms)}.0/20"
     command = ["nice", "-n", "-15", program, uplink, downlink, str(500 * round_trip_ms)]
@@ -114,24 +122,30 @@ def _create_delay(program: Path, round_trip_ms: int, vendor_router: str) -> int:
         "ip",
         None,
         f"link set {downlink} netns {vendor_router}",
-        f"link set {uplink} up txqueuelen 20000",
+        f"link set {uplink} up mtu {mtu} txqueuelen 20000",
         f"route add default dev {uplink} table {table}",
         f"rule add from {prefix} table {table}",
     )
     _run_batch(
-        "ip", vendor_router, f"link set {downlink} up txqueuelen 20000", f"route add {prefix} dev {downlink}"
+        "ip",
+        vendor_router,
+        f"link set {downlink} up mtu {mtu} txqueuelen 20000",
+        f"route add {prefix} dev {downlink}",
     )
     for router, device in ((None, uplink), (vendor_router, downlink)):
         _run_batch("tc", router, f"qdisc add dev {device} root handle 1: htb")
     return process.pid
 
 
-def _create_host(host: str, device: str) -> None:
+def _create_host(host: str, device: str, mtu: int) -> None:
+    # Linux counts the initial window in packets, so jumbo packets would otherwise shorten slow start.
+    initial_window = max(2, round(_INITIAL_WINDOW_BYTES / mtu))
     _run_batch(
         "ip",
         None,
         f"netns add {host}",
         f"link add {device} address {_ROUTER_MAC} up type veth peer eth0 address {_SITE_MAC} netns {host}",
+        f"link set {device} mtu {mtu}",
         f"route add {host} dev {device}",
         f"neighbour add {host} lladdr {_SITE_MAC} dev {device}",
     )
@@ -139,19 +153,19 @@ def _create_host(host: str, device: str) -> None:
         "ip",
         host,
         "link set lo up",
-        "link set eth0 up",
+        f"link set eth0 up mtu {mtu}",
         f"address add {host}/32 dev eth0",
         f"route replace local {host} dev eth0 table local congctl cubic",
-        f"route add default via {_ROUTER_ADDRESS} dev eth0 onlink congctl cubic",
+        f"route add default via {_ROUTER_ADDRESS} dev eth0 onlink congctl cubic initcwnd {initial_window}",
         f"neighbour add {_ROUTER_ADDRESS} lladdr {_ROUTER_MAC} dev eth0",
     )
 
 
-def _limit_rate(router: str, device: str, address_field: str, link: Link, class_index: int) -> None:
-    """The queue holds one round trip of data, and at least 50 ms."""
-    class_id, burst_bytes = f"1:{class_index:x}", _compute_burst_bytes(link.rate_mbit)
-    queue_bytes = link.rate_mbit * BYTES_PER_MBIT * max(50, link.round_trip_ms) // 1000
-    bucket = f"rate {link.rate_mbit}mbit burst {burst_bytes} cburst {burst_bytes} quantum 1500"
+def _limit_rate(router: str, device: str, address_field: str, link: Link, class_index: int, mtu: int) -> None:
+    """The queue holds one round trip of data, and at least 50 ms and ten packets."""
+    class_id, burst_bytes = f"1:{class_index:x}", _compute_burst_bytes(link.rate_mbit, mtu)
+    queue_bytes = max(10 * mtu, link.rate_mbit * BYTES_PER_MBIT * max(50, link.round_trip_ms) // 1000)
+    bucket = f"rate {link.rate_mbit}mbit burst {burst_bytes} cburst {burst_bytes} quantum {mtu}"
     selector = f"protocol ip prio 1 u32 match ip {address_field} {link.host}"
     _run_batch(
         "tc",
@@ -162,8 +176,8 @@ def _limit_rate(router: str, device: str, address_field: str, link: Link, class_
     )
 
 
-def _compute_burst_bytes(rate_mbit: int) -> int:
-    return max(3000, rate_mbit * BYTES_PER_MBIT // 500)  # 2 ms, and at least two packets.
+def _compute_burst_bytes(rate_mbit: float, mtu: int) -> int:
+    return max(2 * mtu, round(rate_mbit * BYTES_PER_MBIT / 500))  # 2 ms, and at least two packets.
 
 
 def _run_batch(program: str, host: str | None, *commands: str) -> None:

@@ -18,6 +18,7 @@ from egressgate.cluster.control import Cluster
 class Machine:
     """If it has `sites`, its user must be in the namespace of their router."""
 
+    name: str
     cluster: Cluster  # Its `nodes` are this machine's.
     fleet: Sequence[AdapterSite]
     sites: Sequence[AdapterSite]

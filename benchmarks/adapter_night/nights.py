@@ -15,7 +15,7 @@ from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.memory import reset_peak_memory, sum_memory_by_label
 from benchmarks.adapter_night.nodes import start_nodes
-from benchmarks.adapter_night.report import AdapterNightRecord
+from benchmarks.adapter_night.report import AdapterNightRecord, MachineUsage
 from benchmarks.fleet_night import FleetClients
 
 _POLL_INTERVAL_SECONDS = 0.005
@@ -74,7 +74,7 @@ def run_night(
         while time.time() < end_time or not clients.have_releases_ended():
             time.sleep(_POLL_INTERVAL_SECONDS)
             faults.apply_due_faults(initial_bytes)
-            if interval and time.time() > start_time + len(cpu_samples) * CPU_SAMPLE_INTERVAL_SECONDS:
+            if time.time() > start_time + len(cpu_samples) * CPU_SAMPLE_INTERVAL_SECONDS:
                 cpu_samples.append(measure.sum_cpu_by_label(labels, cpu_seconds))
                 usage_samples.append(machine.read_usage())
         clients.wait_for_releases()
@@ -90,11 +90,12 @@ def run_night(
         }
         if faults.power_loss_time:
             measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)
-        if interval:
-            measurements |= {"cpu_samples": cpu_samples, "usage_samples": usage_samples}
     if faults.victim_names:
         start_nodes(machine.cluster)
+    usage = MachineUsage(
+        machine.name, [site.directory.name for site in machine.sites], usage_samples, cpu_samples
+    )
     time.sleep(1)  # Polls that began during the burst must end.
     return AdapterNightRecord(
-        kind, start_time, clients.collect_results(), clients.collect_polls(), measurements
+        kind, start_time, clients.collect_results(), clients.collect_polls(), measurements, [usage]
     )

@@ -29,15 +29,15 @@ from egressgate.provision.layout import (
     repeat_groups,
 )
 
-_SETTINGS = NodeSettings(
-    listen_host="0.0.0.0", metrics_host="0.0.0.0", runtime_root="/dev/shm/egressgate-fleet"
-)
-
 
 def provision_nodes(
     directory: Path, sites: Sequence[AdapterSite], vendor_hosts: Sequence[str], arguments: argparse.Namespace
 ) -> None:
     """A site's three replicas share its host. Each of the three `vendor_hosts` is a zone."""
+    first_port = 10000 + arguments.port_offset
+    settings = NodeSettings(
+        listen_host="0.0.0.0", metrics_host="0.0.0.0", runtime_root=f"/dev/shm/egressgate-fleet/{first_port}"
+    )
 
     def list_vendor_addresses(count: int, port: int) -> tuple[Address, ...]:
         return tuple(
@@ -46,19 +46,19 @@ def provision_nodes(
 
     vendor = VendorLayout(
         name="vendor.example",
-        witness_groups=(list_vendor_addresses(arguments.witnesses, 10000),),
-        model_log=list_vendor_addresses(3, 11000),
-        shards=repeat_groups([list_vendor_addresses(3, 12000)], arguments.shards),
-        settings=_SETTINGS,
+        witness_groups=(list_vendor_addresses(arguments.witnesses, first_port),),
+        model_log=list_vendor_addresses(3, first_port + 1000),
+        shards=repeat_groups([list_vendor_addresses(3, first_port + 2000)], arguments.shards),
+        settings=settings,
     )
     definitions = []
     for site in sites:
-        replicas = tuple(Address(site.link.host, 10000 + index * PORTS_PER_NODE) for index in range(3))
-        layout = SiteLayout(name=site.directory.name, replicas=replicas, settings=_SETTINGS)
+        replicas = tuple(Address(site.link.host, first_port + index * PORTS_PER_NODE) for index in range(3))
+        layout = SiteLayout(name=site.directory.name, replicas=replicas, settings=settings)
         definitions.append(SiteDefinition(layout, build_budget(epsilon=arguments.epsilon), site.build_plan()))
     topology = provision_cluster(directory, vendor, definitions)
     nodes = tuple(
-        replace(node, metrics_address=node.metrics_address.replace(_SETTINGS.metrics_host, node.host))
+        replace(node, metrics_address=node.metrics_address.replace(settings.metrics_host, node.host))
         for node in topology.nodes
     )
     write_json_file(directory / TOPOLOGY_FILE_NAME, replace(topology, nodes=nodes))

@@ -8,10 +8,20 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-PHASES = (
-    *("setup", "reading", "roster_proof", "totals_upload", "noise", "replication"),
-    *("cosigning", "entries", "chunks", "receipt", "other"),
-)
+PHASE_ACTIVITIES = {
+    "setup": "computing",
+    "reading": "computing",
+    "roster_proof": "waiting for the witnesses",
+    "totals_upload": "sending to its gate",
+    "noise": "computing",
+    "replication": "sending, and on disk",
+    "cosigning": "waiting for the witnesses",
+    "entries": "waiting for the shard",
+    "chunks": "sending, or waiting for the shard",
+    "receipt": "committing the receipt",
+    "other": "between phases",
+}
+PHASES = tuple(PHASE_ACTIVITIES)
 # Where spans overlap, the time belongs to the phase that is first in these two tables.
 RELEASER_PROBES = {
     "reading": "egressgate.releaser.client.compute_totals_in_thread",

@@ -13,7 +13,9 @@ from urllib.parse import urlsplit
 
 from benchmarks.adapter_night.links import use_host
 from benchmarks.adapter_night.nodes import start_nodes
+from benchmarks.adapter_night.slow_machine import signal_processes
 from benchmarks.fault_matrix.injection import install_rules, reset_connections
+from benchmarks.fleet_measurements import label_processes
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.topology import Node
 
@@ -48,9 +50,10 @@ def cut_power(cluster: Cluster, nodes: Sequence[NodeStatus], stack: contextlib.E
     # A group's members have equal ports, so these also match the connections that `nodes` opened to peers.
     ports = [urlsplit(node.url).port + offset for node in nodes for offset in (0, 1)]
     rules = [f"tcp {field} {{ {', '.join(map(str, ports))} }} drop" for field in ("sport", "dport")]
-    rule_stack = contextlib.ExitStack()
+    rule_stack, pids = contextlib.ExitStack(), label_processes(nodes)
 
     def restore_power() -> None:
+        signal_processes(pids, signal.SIGKILL)
         for node in nodes:
             cluster.signal_node(node.name, signal.SIGKILL)
             shutil.rmtree(node.runtime_dir)
@@ -61,8 +64,7 @@ def cut_power(cluster: Cluster, nodes: Sequence[NodeStatus], stack: contextlib.E
             reset_connections(" or ".join(f"sport = {port} or dport = {port}" for port in ports))
 
     stack.callback(restore_power)
-    for node in nodes:
-        os.kill(node.pid, signal.SIGSTOP)  # SIGKILL would close connections that `rules` do not match.
+    signal_processes(pids, signal.SIGSTOP)  # SIGKILL would close connections that `rules` do not match.
     with use_host(host):
         install_rules("adapter_night_power", {"input": rules, "output": rules}, rule_stack)
     for node in nodes:

@@ -1,21 +1,18 @@
-"""Prints a night's summary and phases. It needs only results, which may come from several machines."""
+"""A night's record and its summary. It needs only results, which may come from several machines."""
 
-import json
-import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from benchmarks.adapter_night.clients import AdapterResult
-from benchmarks.adapter_night.phases import PHASES
 from benchmarks.adapter_night.roofline import Roofline
 from benchmarks.fleet_clients import Poll
 from benchmarks.fleet_measurements import compute_percentile
 from benchmarks.fleet_night import summarize_night
 
-_SLOWEST_SITE_COUNT = 4  # Of 340 sites, the fourth slowest is the p99.
 _SHORT_LABELS = {
     "aggregator": "shard",
+    "aggregator-worker": "workers",
     "gate": "follower",
     "gate-leader": "leader",
     "roster_proof": "roster",
@@ -27,21 +24,41 @@ _SHORT_LABELS = {
 
 
 @dataclass(frozen=True)
+class MachineUsage:
+    """Both lists have one sample for each `CPU_SAMPLE_INTERVAL_SECONDS` of the night."""
+
+    name: str
+    site_names: list[str]
+    counter_samples: list[dict[str, float]]  # Of `Machine.read_usage`.
+    cpu_samples: list[dict[str, float]]  # CPU seconds since the night's start, by process label.
+
+
+@dataclass(frozen=True)
 class AdapterNightRecord:
-    kind: str  # A form, "faults" or "zone".
+    kind: str  # A form, "faults", "zone" or "slow".
     start_time: float
     results: list[AdapterResult]
     polls: list[Poll]
     measurements: dict[str, Any]
+    machines: list[MachineUsage]
+
+
+def compute_slowdown(result: AdapterResult, roofline: Roofline, kind: str) -> float:
+    return result.seconds / roofline.site_limits[result.site].get_seconds(kind)
 
 
 def summarize_record(record: AdapterNightRecord, roofline: Roofline) -> dict[str, Any]:
     summary = summarize_night(record.results, record.polls, record.start_time)
     roofline_seconds, overlapped_seconds = roofline.compute_seconds(record.kind)
     sigma_ratios = sorted(round(each.sigma_ratio, 4) for each in record.results if each.sigma_ratio)
+    slowdowns = [compute_slowdown(result, roofline, record.kind) for result in record.results]
     return {
         "kind": record.kind,
         **summary,
+        **{
+            f"{name}_slowdown": round(compute_percentile(slowdowns, fraction), 2)
+            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
+        },
         "roofline_seconds": round(roofline_seconds, 2),
         "overlapped_roofline_seconds": round(overlapped_seconds, 2),
         "p99_over_roofline": round(summary["p99_seconds"] / roofline_seconds, 2),
@@ -50,30 +67,8 @@ def summarize_record(record: AdapterNightRecord, roofline: Roofline) -> dict[str
     }
 
 
-def print_night(record: AdapterNightRecord, roofline: Roofline) -> None:
-    print(json.dumps(summarize_record(record, roofline)))
-    results = sorted(record.results, key=lambda result: result.seconds)
-    selected = [
-        ("largest", max(results, key=lambda result: result.contract_count)),
-        ("median", results[(len(results) - 1) // 2]),
-        *(("slowest", result) for result in results[-_SLOWEST_SITE_COUNT:]),
-    ]
-    means = [statistics.fmean(result.phase_seconds[phase] for result in results) for phase in PHASES]
-    rows = [
-        ["", "site", "contracts", "Mbit/s", "RTT_ms", "total", *PHASES],
-        ["mean", "", "", "", "", *(f"{seconds:.2f}" for seconds in (sum(means), *means))],
-    ]
-    for label, each in selected:
-        properties = (label, each.site, each.contract_count, each.link.rate_mbit, each.link.round_trip_ms)
-        times = (each.seconds, *each.phase_seconds.values())
-        rows.append([*map(str, properties), *(f"{seconds:.2f}" for seconds in times)])
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    for row in rows:
-        print(*map(str.rjust, row, widths), flush=True)
-
-
 def format_summary(records: Sequence[AdapterNightRecord], roofline: Roofline) -> str:
-    """Return about 450 characters for each kind: every night's p99, and the details of the median night."""
+    """Return about 500 characters for each kind: every night's p99, and the details of the median night."""
     lines = []
     for kind in dict.fromkeys(record.kind for record in records):
         nights = [(summarize_record(record, roofline), record) for record in records if record.kind == kind]
@@ -87,6 +82,10 @@ def format_summary(records: Sequence[AdapterNightRecord], roofline: Roofline) ->
             + " ".join(f"{each['p99_seconds']:.1f}/{each['max_seconds']:.1f}" for each in summaries)
             + f" delivered={min(each['completed_fraction'] for each in summaries):g}"
             + f" elections={','.join(str(each['election_count']) for each in summaries)}",
+            " slowdown p50/p99/max "
+            + " ".join(
+                "{p50_slowdown}/{p99_slowdown}/{max_slowdown}".format_map(summary) for summary in summaries
+            ),
             f" cpu {_format_seconds(median['cpu_seconds'])}",
         ]
         if faults := median.get("faults"):

@@ -9,17 +9,19 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from benchmarks import primitives
+from benchmarks.adapter_night.fair_sharing import compute_transfer_seconds
 from benchmarks.adapter_night.inputs import (
     ADAPTER_QUERY_NAME,
     AdapterSite,
     count_gradient_bytes,
     count_payload_bytes,
 )
-from benchmarks.adapter_night.links import BYTES_PER_MBIT, VENDOR_RATE_MBIT
+from benchmarks.adapter_night.links import BYTES_PER_MBIT
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import create_client_context, create_server_context
@@ -27,6 +29,7 @@ from egressgate.transport.tls import create_client_context, create_server_contex
 _REPEAT_COUNT = 3  # The fastest counts, so that other load does not raise the roofline.
 _PACKET_OVERHEAD = 1514 / 1448  # Ethernet, IP and TCP headers.
 _ROUND_TRIP_COUNT = 3  # The cosignatures, the entries, and the chunks with the receipt.
+_MIN_SITE_LIMIT_SECONDS = 4  # Or a small, near site's ratio would measure only fixed costs.
 _STORED_COPY_COUNT = 6  # Three gate replicas and three shard replicas. All but the first arrive over TLS.
 
 
@@ -43,12 +46,22 @@ class Rates:
 
 
 @dataclass(frozen=True)
+class SiteLimit:
+    compute_seconds: float  # With all cores of the site's machine.
+    network_seconds: float  # Three round trips, and the transfer at max-min fair rates.
+
+    def get_seconds(self, form: str) -> float:
+        return max(_MIN_SITE_LIMIT_SECONDS, self.network_seconds + (form != "serve") * self.compute_seconds)
+
+
+@dataclass(frozen=True)
 class Roofline:
-    cpu_seconds: dict[str, float]  # By primitive, for all sites and the vendor.
+    cpu_seconds: dict[str, float]  # By primitive, for one machine's sites and their work at the vendor.
     core_count: int
     disk_seconds: float
     vendor_link_seconds: float
     worst_link_seconds: float
+    site_limits: dict[str, SiteLimit]
 
     def compute_seconds(self, form: str) -> tuple[float, float]:
         """Return the sum of the compute and network stages, and the bound if they overlapped fully."""
@@ -58,35 +71,56 @@ class Roofline:
         compute_seconds = max(sum(self.cpu_seconds.values()) / self.core_count, self.disk_seconds)
         return compute_seconds + network_seconds, max(compute_seconds, network_seconds)
 
+    def list_terms(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "site_limits"}
 
-def compute_roofline(sites: Sequence[AdapterSite], rates: Rates, core_count: int) -> Roofline:
-    plan, site_count, links = sites[0].build_plan(), len(sites), [site.link for site in sites]
+
+def compute_roofline(
+    sites: Sequence[AdapterSite],
+    fleet: Sequence[AdapterSite],
+    rates: Rates,
+    core_count: int,
+    vendor_mbit: float,
+) -> Roofline:
+    """`sites` share one machine's `core_count` cores, and `fleet` shares `vendor_mbit`."""
+    plan, links = fleet[0].build_plan(), [site.link for site in fleet]
     value_count, payload_bytes = plan.get_query(ADAPTER_QUERY_NAME).size, count_payload_bytes(plan)
     statistic_value_count = sum(query.size for query in plan.queries) - value_count
-    input_value_count = value_count * sum(site.contract_count for site in sites)
     totals_bytes, stored_bytes = 8 * value_count, _STORED_COPY_COUNT * payload_bytes
+    contract_bytes = count_gradient_bytes(fleet[:1]) / fleet[0].contract_count
+    size_mbit = payload_bytes * _PACKET_OVERHEAD / BYTES_PER_MBIT
 
-    def compute_link_seconds(size_bytes: int, rate_mbit: int, round_trip_ms: int) -> float:
-        transfer_seconds = size_bytes * _PACKET_OVERHEAD / (rate_mbit * BYTES_PER_MBIT)
-        return transfer_seconds + _ROUND_TRIP_COUNT * round_trip_ms / 1000
-
-    return Roofline(
-        cpu_seconds={
-            "input_hashing": count_gradient_bytes(sites) / rates.hashed_bytes,
-            "clipping": input_value_count / rates.clipped_values,
+    def compute_cpu_seconds(site_count: int, contract_count: int) -> dict[str, float]:
+        return {
+            "input_hashing": contract_count * contract_bytes / rates.hashed_bytes,
+            "clipping": contract_count * value_count / rates.clipped_values,
             "sampling": site_count
             * (value_count / rates.native_samples + statistic_value_count / rates.opendp_samples),
             "transfer_hashing": site_count * (2 * totals_bytes + stored_bytes) / rates.hashed_bytes,
             "tls": site_count * (totals_bytes + stored_bytes - payload_bytes) / rates.tls_bytes,
-        },
+        }
+
+    def add_round_trips(transfer_seconds: float, round_trip_ms: int) -> float:
+        return transfer_seconds + _ROUND_TRIP_COUNT * round_trip_ms / 1000
+
+    fair_seconds = compute_transfer_seconds([link.rate_mbit for link in links], size_mbit, vendor_mbit)
+    return Roofline(
+        cpu_seconds=compute_cpu_seconds(len(sites), sum(site.contract_count for site in sites)),
         core_count=core_count,
-        disk_seconds=site_count * stored_bytes / rates.synced_bytes,
-        vendor_link_seconds=compute_link_seconds(
-            site_count * payload_bytes, VENDOR_RATE_MBIT, min(link.round_trip_ms for link in links)
+        disk_seconds=len(sites) * stored_bytes / rates.synced_bytes,
+        vendor_link_seconds=add_round_trips(
+            len(fleet) * size_mbit / vendor_mbit, min(link.round_trip_ms for link in links)
         ),
         worst_link_seconds=max(
-            compute_link_seconds(payload_bytes, link.rate_mbit, link.round_trip_ms) for link in links
+            add_round_trips(size_mbit / link.rate_mbit, link.round_trip_ms) for link in links
         ),
+        site_limits={
+            site.directory.name: SiteLimit(
+                sum(compute_cpu_seconds(1, site.contract_count).values()) / core_count,
+                add_round_trips(fair_seconds[site.link.rate_mbit], site.link.round_trip_ms),
+            )
+            for site in sites
+        },
     )
 
 

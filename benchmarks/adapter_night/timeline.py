@@ -1,39 +1,140 @@
-"""When the sites finished each phase, and what sites and machines did until 90% of the sites had finished."""
+"""Prints where a night's time went, as Markdown tables."""
 
+import itertools
+import json
+import statistics
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 
-from benchmarks.adapter_night.phases import PHASES
-from benchmarks.adapter_night.report import AdapterNightRecord
+from benchmarks.adapter_night.links import BYTES_PER_MBIT
+from benchmarks.adapter_night.phases import PHASE_ACTIVITIES, PHASES
+from benchmarks.adapter_night.report import (
+    AdapterNightRecord,
+    MachineUsage,
+    compute_slowdown,
+    summarize_record,
+)
+from benchmarks.adapter_night.roofline import Roofline
 from benchmarks.fleet_measurements import compute_percentile
 
 _FRACTIONS = (0.5, 0.9, 0.99, 1)
-_USAGE_NAMES = ("busy", "iowait", "steal", "disk")
+_SLOWEST_SITE_COUNT = 6  # Of 340 sites, the fourth slowest is the p99.
+_USAGE_TITLES = {"busy": "CPU busy", "steal": "Taken by the host", "iowait": "I/O wait", "disk": "Disk busy"}
 
 
-def format_timeline(parts: Sequence[AdapterNightRecord]) -> str:
-    """`parts` has each machine's record of one night."""
-    results, start_time = [result for part in parts for result in part.results], parts[0].start_time
-    limit_time = compute_percentile([result.phase_spans[-1].end_time for result in results], 0.9)
-    phase_seconds = Counter[str]()
+def print_night(record: AdapterNightRecord, roofline: Roofline) -> None:
+    p90_seconds = compute_percentile([result.seconds for result in record.results], 0.9)
+    print(
+        json.dumps(summarize_record(record, roofline)),
+        _format_phases(record, roofline, record.start_time + p90_seconds),
+        _format_machines(record.machines, record.start_time + p90_seconds),
+        _format_last_sites(record, roofline),
+        _format_upload_rates(record),
+        sep="\n\n",
+        flush=True,
+    )
+
+
+def _format_phases(record: AdapterNightRecord, roofline: Roofline, p90_time: float) -> str:
+    results, start_time, phase_seconds = record.results, record.start_time, Counter[str]()
     for phase, start, end in (span for result in results for span in result.phase_spans):
-        phase_seconds[phase] += max(0, min(end, limit_time) - max(start, start_time))
-    end_times = [{span.phase: span.end_time for span in result.phase_spans} for result in results]
-    lines = ["phase: its end at p50 p90 p99 max, and its share of the sites' time until the night's p90"]
-    for phase in PHASES:
-        if seconds := [each[phase] - start_time for each in end_times if phase in each]:
-            percentiles = " ".join(f"{compute_percentile(seconds, each):.2f}" for each in _FRACTIONS)
-            share = phase_seconds[phase] / (len(results) * (limit_time - start_time))
-            lines.append(f"{phase}: {percentiles} {share:.1%}")
-    return "\n".join([*lines, *(" ".join(_describe_usage(part, limit_time)) for part in parts)])
+        phase_seconds[phase] += max(0, min(end, p90_time) - max(start, start_time))
+    total_seconds = len(results) * (p90_time - start_time)
+    site_end_times = [{span.phase: span.end_time for span in result.phase_spans} for result in results]
+    rows = []
+    for phase, activity in PHASE_ACTIVITIES.items():
+        if seconds := [end_times[phase] - start_time for end_times in site_end_times if phase in end_times]:
+            share = f"{phase_seconds[phase] / total_seconds:.1%}"
+            rows.append([phase, *_format_percentiles(seconds), share, activity])
+    idle_share = f"{1 - phase_seconds.total() / total_seconds:.1%}"
+    limits = [roofline.site_limits[result.site].get_seconds(record.kind) for result in results]
+    slowdowns = [compute_slowdown(result, roofline, record.kind) for result in results]
+    rows += [
+        ["finished", *_format_percentiles([result.seconds for result in results]), idle_share, "idle"],
+        ["the site's limit", *_format_percentiles(limits), "", ""],
+        ["slowdown", *_format_percentiles(slowdowns), "", ""],
+    ]
+    titles = ["Phase", "Half had finished, s", "90%", "99%", "The last", "Share until 90%", "The site is"]
+    return _format_table(titles, rows)
 
 
-def _describe_usage(part: AdapterNightRecord, limit_time: float) -> Iterator[str]:
-    samples = part.measurements["usage_samples"]
-    index = min(range(1, len(samples)), key=lambda index: abs(samples[index]["time"] - limit_time))
-    usage = {name: value - samples[0][name] for name, value in samples[index].items()}
-    yield f"machine with {len(part.results)} sites:"
-    yield from (f"{name}={usage[f'{name}_seconds'] / usage['time']:.0%}" for name in _USAGE_NAMES)
-    yield f"upload_mbit={8e-6 * usage['uploaded_bytes'] / usage['time']:.0f}"
-    for label, seconds in part.measurements["cpu_samples"][index].items():
-        yield f"{label}_cores={seconds / usage['time']:.2f}"
+def _format_percentiles(values: Sequence[float]) -> list[str]:
+    return [f"{compute_percentile(values, fraction):.2f}" for fraction in _FRACTIONS]
+
+
+def _format_machines(machines: Sequence[MachineUsage], p90_time: float) -> str:
+    """The site machines share one row of ranges."""
+    groups = {machine.name: [machine] for machine in machines if not machine.site_names}
+    groups["with sites"] = [machine for machine in machines if machine.site_names]
+    rows = []
+    for name, members in groups.items():
+        rates, core_counts = zip(*(_compute_rates(machine, p90_time) for machine in members), strict=True)
+        shares = (_format_range((rate[f"{key}_seconds"] for rate in rates), ".0%") for key in _USAGE_TITLES)
+        upload_mbit = _format_range((rate["uploaded_bytes"] / BYTES_PER_MBIT for rate in rates), ".0f")
+        cores = (
+            f"{label} {count / len(members):.2f}"
+            for label, count in sum(core_counts, Counter()).most_common()
+            if count >= 0.01 * len(members)
+        )
+        rows.append([name, *shares, upload_mbit, ", ".join(cores)])
+    titles = [
+        "Machine, until 90%",
+        *_USAGE_TITLES.values(),
+        "Sites send or it receives, Mbit/s",
+        "Mean cores",
+    ]
+    return _format_table(titles, rows)
+
+
+def _compute_rates(machine: MachineUsage, end_time: float) -> tuple[dict[str, float], Counter[str]]:
+    """Return the growth in a second of each counter, and of each label's CPU time, until `end_time`."""
+    samples = machine.counter_samples
+    index = min(range(1, len(samples)), key=lambda index: abs(samples[index]["time"] - end_time))
+    seconds = samples[index]["time"] - samples[0]["time"]
+    rates = {name: (value - samples[0][name]) / seconds for name, value in samples[index].items()}
+    return rates, Counter({label: value / seconds for label, value in machine.cpu_samples[index].items()})
+
+
+def _format_range(values: Iterable[float], number_format: str) -> str:
+    ordered = sorted(values)
+    return " to ".join(dict.fromkeys(format(value, number_format) for value in (ordered[0], ordered[-1])))
+
+
+def _format_last_sites(record: AdapterNightRecord, roofline: Roofline) -> str:
+    machine_names = {site: machine.name for machine in record.machines for site in machine.site_names}
+    median_seconds = {
+        phase: statistics.median(result.phase_seconds[phase] for result in record.results) for phase in PHASES
+    }
+    rows = []
+    for result in sorted(record.results, key=lambda result: result.seconds)[-_SLOWEST_SITE_COUNT:]:
+        excess = Counter({phase: result.phase_seconds[phase] - median_seconds[phase] for phase in PHASES})
+        properties = (result.contract_count, result.link.rate_mbit, result.link.round_trip_ms)
+        rows.append(
+            [
+                result.site,
+                machine_names[result.site],
+                *map(str, properties),
+                f"{result.seconds:.2f}",
+                f"{compute_slowdown(result, roofline, record.kind):.2f}",
+                ", ".join(f"{phase} {seconds:.2f}" for phase, seconds in excess.most_common(3)),
+            ]
+        )
+    titles = ["Last sites", "Machine", "Contracts", "Mbit/s", "Round trip, ms", "Seconds", "Slowdown"]
+    return _format_table([*titles, "Seconds over the median site"], rows)
+
+
+def _format_upload_rates(record: AdapterNightRecord) -> str:
+    end_time = record.start_time + max(result.seconds for result in record.results)
+    site_machines = [machine for machine in record.machines if machine.site_names]
+    rates_mbit = Counter[int]()
+    for machine in site_machines:
+        for index, (first, second) in enumerate(itertools.pairwise(machine.counter_samples[::2])):
+            if first["time"] < end_time:
+                size_mbit = (second["uploaded_bytes"] - first["uploaded_bytes"]) / BYTES_PER_MBIT
+                rates_mbit[index] += size_mbit / (second["time"] - first["time"])
+    rates = " ".join(f"{rate_mbit:.0f}" for rate_mbit in rates_mbit.values())
+    return f"All uplinks, in Mbit/s for each half second: {rates}"
+
+
+def _format_table(titles: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
+    return "\n".join(f"| {' | '.join(cells)} |" for cells in (titles, ["---"] * len(titles), *rows))

@@ -15,14 +15,15 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MTU = 1500, QUEUE_LENGTH = 1 << 16, READ_BATCH_SIZE = 64 };
+enum { MAX_PACKET_SIZE = 65535, QUEUE_LENGTH = 1 << 16, READ_BATCH_SIZE = 64 };
 
 static struct packet {
     int64_t due_microseconds;
     int output_descriptor;
     ssize_t size;
-    char bytes[MTU];
+    char *bytes; /* Allocated, so that memory follows the bytes in flight at any MTU. */
 } queue[QUEUE_LENGTH];
+static char read_buffer[MAX_PACKET_SIZE];
 
 static int64_t get_microseconds(void) {
     struct timespec now;
@@ -47,7 +48,8 @@ int main(int argc, char **argv) {
         for (; head < tail; head++) {
             struct packet *packet = &queue[head % QUEUE_LENGTH];
             if ((remaining = packet->due_microseconds - get_microseconds()) > 0) break;
-            if (write(packet->output_descriptor, packet->bytes, packet->size) < 0) continue; /* A lost packet. */
+            (void)!write(packet->output_descriptor, packet->bytes, packet->size); /* An error is a lost packet. */
+            free(packet->bytes);
         }
         struct timespec timeout = {remaining / 1000000, remaining % 1000000 * 1000};
         ppoll(devices, 2, head < tail ? &timeout : NULL, NULL);
@@ -55,7 +57,9 @@ int main(int argc, char **argv) {
             for (int count = 0; devices[index].revents && count < READ_BATCH_SIZE; count++) {
                 struct packet *packet = &queue[tail % QUEUE_LENGTH];
                 if (tail - head == QUEUE_LENGTH) break;
-                if ((packet->size = read(devices[index].fd, packet->bytes, MTU)) < 0) break;
+                if ((packet->size = read(devices[index].fd, read_buffer, sizeof read_buffer)) < 0) break;
+                if (!(packet->bytes = malloc(packet->size))) err(1, "cannot allocate a packet");
+                memcpy(packet->bytes, read_buffer, packet->size);
                 packet->due_microseconds = get_microseconds() + delay_microseconds;
                 packet->output_descriptor = devices[1 - index].fd;
                 tail++;

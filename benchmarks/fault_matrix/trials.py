@@ -102,7 +102,7 @@ class HostRun:
         timer.start()
         delay_seconds = 0 if self._store else self._arguments.fleet_delay_seconds
         self._clients.schedule_night(dataclasses.replace(night, start_time=night.start_time + delay_seconds))
-        labels = {node.pid: node.role for node in self._statuses} | self._clients.label_processes()
+        labels = measure.label_processes(self._statuses) | self._clients.label_processes()
         time.sleep(max(0, night.start_time - time.time()))
         cpu_seconds = measure.read_cpu_seconds(labels)
         if arrival == "peak":

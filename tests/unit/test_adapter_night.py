@@ -3,19 +3,24 @@
 import datetime
 import inspect
 import pkgutil
+import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from benchmarks.adapter_night.checks import check_adapter, check_totals
+from benchmarks.adapter_night.fair_sharing import compute_link_share, compute_transfer_seconds
 from benchmarks.adapter_night.inputs import AdapterSite, list_adapter_sites, write_day
 from benchmarks.adapter_night.phases import GATE_PROBES, RELEASER_PROBES, Span, compute_phase_seconds
 from benchmarks.adapter_night.roofline import Rates, compute_roofline
+from benchmarks.fleet_measurements import label_processes
 from egressgate.privacy.block_encoding import encode_blocks
 from egressgate.releaser import compute_totals
 
 SIGMA = 0.05
+RATES = Rates(1.77e9, 1.58e9, 1.83e9, 2.07e9, 3.9e6, 84e3)
 
 
 def list_sites(directory: Path, site_count: int, max_contract_count: int, rank: int) -> list[AdapterSite]:
@@ -80,6 +85,32 @@ def test_roofline_of_the_default_fleet_adds_compute_and_network(tmp_path: Path) 
     assert sites[0].build_plan().get_query("adapter").size == 1_081_344
     assert len({site.link.host for site in sites}) == 340
     assert sum((site.link.rate_mbit, site.link.round_trip_ms) == (4, 250) for site in sites) >= 10
-    roofline = compute_roofline(sites, Rates(1.77e9, 1.58e9, 1.83e9, 2.07e9, 3.9e6, 84e3), core_count=32)
+    roofline = compute_roofline(sites, sites, RATES, core_count=32, vendor_mbit=1000)
     assert roofline.compute_seconds("api") == pytest.approx((7.6, 4.5), abs=0.1)
     assert roofline.compute_seconds("serve") == pytest.approx((3.15, 3.15), abs=0.1)
+
+
+def test_transfers_share_the_vendor_link_max_min_fairly() -> None:
+    # The rates are 1, 4 and 5 for 4 s, then 1 and 4 for 1 s, and then 1.
+    assert compute_transfer_seconds([1, 4, 100], 20, 10) == pytest.approx({100: 4, 4: 5, 1: 20})
+    assert compute_transfer_seconds([4, 100, 100], 20, 6) == pytest.approx({100: 10, 4: 10})
+    assert compute_link_share([1, 100], [1, 4, 100], 10) == pytest.approx(6)
+
+
+def test_site_limit_is_its_own_link_time_and_at_least_four_seconds(tmp_path: Path) -> None:
+    sites = list_sites(tmp_path, 340, 1, rank=120)  # 16.3 MB.
+    limits = compute_roofline(sites, sites, RATES, core_count=8, vendor_mbit=10**6).site_limits
+    seconds_by_link = {
+        (site.link.rate_mbit, site.link.round_trip_ms): limits[site.directory.name].get_seconds("serve")
+        for site in sites
+    }
+    assert seconds_by_link[4, 250] == pytest.approx(34.8, abs=0.1)
+    assert seconds_by_link[1000, 20] == 4
+
+
+def test_process_labels_include_the_workers_of_a_node() -> None:
+    command = ["bash", "-c", "cat <&0 & echo $!; wait"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        worker_pid = int(process.stdout.readline())
+        labels = label_processes([SimpleNamespace(pid=process.pid, role="aggregator", is_leader=False)])
+    assert labels == {process.pid: "aggregator", worker_pid: "aggregator-worker"}
