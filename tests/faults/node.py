@@ -255,6 +255,7 @@ def _run_faulty_node(injector: _Injector, config: Any, create_service: CreateSer
 
 def serve_node(cluster_directory: Path, node: Node) -> None:
     """The main function of a node's process."""
+    os.setpgid(0, 0)  # `ProcessTable` then kills and pauses a shard replica together with its workers.
     with get_log_file(cluster_directory, node.name).open("ab") as log_file:
         os.dup2(log_file.fileno(), 1)
         os.dup2(log_file.fileno(), 2)

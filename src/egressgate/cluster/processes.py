@@ -20,6 +20,7 @@ POLL_INTERVAL_SECONDS = 0.02
 LAUNCHED_MESSAGE = b"launched\n"
 LAUNCHER_PREFIX = "launcher."  # A node name cannot contain a period.
 
+_MACHINE_SIGNALS = (signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT)
 # Indexes into /proc/PID/stat, counted from the field after the command name; see proc_pid_stat(5).
 _STATE_INDEX = 0
 _THREAD_COUNT_INDEX = 17
@@ -66,9 +67,11 @@ class ProcessTable:
         return Process(pid, is_paused=fields[_STATE_INDEX] in "Tt")
 
     def send_signal(self, name: str, signal_number: signal.Signals) -> None:
+        """A signal that stands for a fault of the machine also reaches the node's workers."""
         if process := self.find_process(name):
             with contextlib.suppress(ProcessLookupError):
-                os.kill(process.pid, signal_number)
+                is_for_group = signal_number in _MACHINE_SIGNALS and os.getpgid(process.pid) == process.pid
+                (os.killpg if is_for_group else os.kill)(process.pid, signal_number)
 
     def stop_processes(self, names: Collection[str], first_signal: signal.Signals) -> None:
         """Send `first_signal`, then SIGKILL to whatever remains, and return once all have exited."""

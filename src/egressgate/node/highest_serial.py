@@ -10,10 +10,10 @@ from typing import Annotated
 import msgspec
 
 from egressgate.node.revocations import Revocations
-from egressgate.transport.http_server import RequestHandler
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.peer_network import TlsPeerNetwork
-from egressgate.transport.router import Router
+from egressgate.transport.request_scheduler import RequestHandler
+from egressgate.transport.router import Router, RouteRule
 from egressgate.transport.rpc import Endpoint
 
 MAX_REPORTED_SERIAL = 10**14  # A faulty node cannot exhaust the serials that a roster can state.
@@ -51,6 +51,9 @@ class HighestSerialHandler:
         self._network = network
         self._router = Router()
         self._router.add_endpoint(READ_HIGHEST_SERIAL, self._read_serial, ("owner", "operator"))
+
+    def list_own_rules(self) -> list[RouteRule]:
+        return self._router.list_rules()
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._select_handler(request).get_max_request_bytes(request)

@@ -1,5 +1,6 @@
 """Structured logs: one JSON object per line on stderr. A process never waits for their reader."""
 
+import asyncio
 import atexit
 import contextlib
 import functools
@@ -11,6 +12,7 @@ import sys
 import threading
 import traceback
 from datetime import UTC, datetime
+from typing import Any, Protocol
 
 from egressgate import __version__
 from egressgate.errors import EgressGateError
@@ -25,18 +27,22 @@ _TYPES_WITH_SAFE_TEXT = (EgressGateError, OSError, RuntimeError, sqlite3.Error)
 _STANDARD_ATTRIBUTES = frozenset((*vars(logging.makeLogRecord({})), "message", "asctime"))
 
 
+class LineWriter(Protocol):
+    def write(self, line: str, /) -> None: ...
+
+
 class JsonFormatter(logging.Formatter):
     """Formats a record and its `extra` fields."""
 
-    def __init__(self, node_name: str) -> None:
+    def __init__(self, node_name: str, **fields: object) -> None:
         super().__init__()
-        self._node_name = node_name
+        self._source_fields = {"node": node_name, **fields}
 
     def format(self, record: logging.LogRecord) -> str:
         fields = {
             "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
             "level": record.levelname.lower(),
-            "node": self._node_name,
+            **self._source_fields,
             "logger": record.name,
             "message": redact_credentials(record.getMessage()),
             **{name: value for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES},
@@ -97,9 +103,10 @@ def _open_stream(_process_id: int, descriptor: int) -> NonBlockingStream:
     return stream
 
 
-def configure_logging(node_name: str) -> None:
-    handler = logging.StreamHandler(get_log_stream())
-    handler.setFormatter(JsonFormatter(node_name))
+def configure_logging(node_name: str, stream: LineWriter | None = None, **fields: object) -> None:
+    """Every line gets `fields`."""
+    handler = logging.StreamHandler(stream or get_log_stream())
+    handler.setFormatter(JsonFormatter(node_name, **fields))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
 
@@ -120,3 +127,36 @@ def _describe_exception(error: BaseException, max_depth: int) -> dict[str, objec
     if max_depth > 0 and causes[0] is not None:
         description["causes"] = [_describe_exception(cause, max_depth - 1) for cause in causes if cause]
     return description
+
+
+def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # The default handler also logs the repr of the task, which includes its exception's text or its result.
+    exception, future = context.get("exception"), context.get("future")
+    is_abandoned = future is not None and not isinstance(future, asyncio.Task)
+    is_peer_reset = (is_abandoned and _is_handshake_reset(exception)) or _is_write_after_reset(exception)
+    level = logging.INFO if is_peer_reset else logging.ERROR
+    logging.getLogger(__name__).log(level, "%s", context["message"], exc_info=exception)
+
+
+def _is_handshake_reset(exception: BaseException | None) -> bool:
+    """uvloop leaves its own future unread if a peer resets a TLS handshake just as this node abandons it.
+
+    Unlike this program's errors, that one has no message of its own, and has passed through no Python code.
+    """
+    if not isinstance(exception, ConnectionError) or (exception.errno is None and exception.args):
+        return False
+    return _has_only_uvloop_frames(exception)
+
+
+def _is_write_after_reset(exception: BaseException | None) -> bool:
+    """uvloop's TLS layer can write to a socket that a reset has just closed. It then ends the connection."""
+    return (
+        isinstance(exception, RuntimeError)
+        and str(exception).endswith("the handler is closed")
+        and _has_only_uvloop_frames(exception)
+    )
+
+
+def _has_only_uvloop_frames(exception: BaseException) -> bool:
+    frames = traceback.walk_tb(exception.__traceback__)
+    return all(frame.f_code.co_filename.startswith("uvloop/") for frame, _ in frames)

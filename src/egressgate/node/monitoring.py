@@ -1,6 +1,6 @@
 """The liveness, readiness and Prometheus endpoints of a node."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Info, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -26,7 +26,10 @@ class _NodeCollector(Collector):
 
 
 def create_monitoring_router(
-    is_ready: Callable[[], bool], collect_metrics: Callable[[], Mapping[str, float]], *collectors: Collector
+    is_ready: Callable[[], bool],
+    collect_metrics: Callable[[], Mapping[str, float]],
+    *collectors: Collector,
+    refresh_metrics: Callable[[], Awaitable[None]] | None = None,
 ) -> Router:
     """Serve /healthz, /readyz and /metrics. A metric whose name ends in `_total` is a counter."""
     registry = CollectorRegistry()
@@ -43,6 +46,8 @@ def create_monitoring_router(
         return Response(status, body, _TEXT_HEADERS)
 
     async def get_metrics(request: Request) -> Response:
+        if refresh_metrics is not None:
+            await refresh_metrics()
         return Response(200, generate_latest(registry), {"content-type": CONTENT_TYPE_LATEST})
 
     router = Router()

@@ -11,11 +11,10 @@ import random
 import resource
 import signal
 import time
-import traceback
 from collections.abc import Callable, Mapping
 from contextlib import AsyncExitStack
 from functools import partial
-from typing import Any
+from typing import cast
 
 import uvloop
 
@@ -24,23 +23,26 @@ from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
 from egressgate.node.highest_serial import HighestSerialHandler
-from egressgate.node.logs import configure_logging, get_log_stream, log_version
+from egressgate.node.logs import configure_logging, get_log_stream, log_loop_exception, log_version
 from egressgate.node.marker_owner import delete_foreign_marker
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.restore import finish_restore
 from egressgate.node.revocations import RevocationsReader, get_revocations_file
 from egressgate.node.thread_pool import ThreadPool
+from egressgate.node.worker_environment import StateService
+from egressgate.node.worker_supervisor import ChildProcess, WorkerOptions, WorkerSupervisor, fork_workers
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
 from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import NodeConfig, ReplicaConfig
 from egressgate.transport.http_client import create_outbound_client
-from egressgate.transport.http_server import serve_http
+from egressgate.transport.http_server import DEFAULT_LIMITS, serve_http
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.peer_network import TlsPeerNetwork
+from egressgate.transport.request_scheduler import RequestScheduler
 from egressgate.transport.tls import ReloadableContext, create_server_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
-MAX_WORKER_COUNT = min(32, (os.cpu_count() or 1) + 4)  # As in `ThreadPoolExecutor`.
+MAX_THREAD_COUNT = min(32, (os.cpu_count() or 1) + 4)  # As in `ThreadPoolExecutor`.
 
 CreateService = Callable[[Environment, PeerNetwork | None], Service]
 
@@ -54,22 +56,24 @@ def run_node(
     binding: GroupBinding,
     require_client_certificate: bool,
     get_time_seconds: Callable[[], float] = time.time,
+    workers: WorkerOptions | None = None,
 ) -> None:
     """Serve until SIGTERM or SIGINT, then return. SIGHUP reloads the certificates.
 
+    With `workers`, the node is a replica whose service is a `StateService`, and they serve its clients.
     Raises `InputError` if the node cannot start, and `SystemExit` with a non-zero code if the service fails.
     """
-    configure_logging(config.name)
-    log_version()
     disable_core_dumps()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
-    try:
-        exit_code = uvloop.run(
-            _serve_node(config, create_service, binding, require_client_certificate, get_time_seconds)
-        )
-    finally:
-        get_log_stream().wait_until_written()  # A forked node exits without `atexit`.
+    with fork_workers(workers.count if workers else 0) as children:
+        configure_logging(config.name)
+        log_version()
+        arguments = (binding, require_client_certificate, get_time_seconds, workers, children)
+        try:
+            exit_code = uvloop.run(_serve_node(config, create_service, *arguments))
+        finally:
+            get_log_stream().wait_until_written()  # A forked node exits without `atexit`.
     if exit_code != 0:
         raise SystemExit(exit_code)
 
@@ -89,11 +93,14 @@ class _NodeState:
     def __init__(self, config: NodeConfig) -> None:
         self.contexts: list[ReloadableContext] = []
         self.metric_sources: list[Callable[[], Mapping[str, float]]] = []
+        self.supervisor: WorkerSupervisor | None = None
         self._config = config
         self._expiry_time_seconds = self._read_expiry_time_seconds()
         self._has_reload_failed = False
 
     def reload_certificates(self) -> None:
+        if self.supervisor is not None:
+            self.supervisor.reload_certificates()
         try:
             for context in self.contexts:
                 context.reload_files()
@@ -113,7 +120,13 @@ class _NodeState:
         }
         for collect_metrics in self.metric_sources:
             metrics.update(collect_metrics())
-        return metrics
+        for name, value in self.supervisor.collect_metrics().items() if self.supervisor else ():
+            metrics[name] = metrics.get(name, 0) + value
+        return metrics | {"certificate_reload_failed": min(metrics["certificate_reload_failed"], 1)}
+
+    async def refresh_metrics(self) -> None:
+        if self.supervisor is not None:
+            await self.supervisor.refresh_metrics()
 
     def _read_expiry_time_seconds(self) -> float:
         return read_expiry_time(self._config.tls).timestamp()
@@ -125,9 +138,11 @@ async def _serve_node(
     binding: GroupBinding,
     require_client_certificate: bool,
     get_time_seconds: Callable[[], float],
+    workers: WorkerOptions | None,
+    children: list[ChildProcess],
 ) -> int:
     loop = asyncio.get_running_loop()
-    loop.set_exception_handler(_log_loop_exception)
+    loop.set_exception_handler(log_loop_exception)
     state = _NodeState(config)
     is_stopping = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, is_stopping.set)
@@ -138,8 +153,8 @@ async def _serve_node(
     )
     # Resources close in reverse order: requests drain while the service and its links still run.
     async with AsyncExitStack() as stack:
-        workers = ThreadPool("worker", MAX_WORKER_COUNT)
-        stack.callback(workers.close_pool)
+        threads = ThreadPool("worker", MAX_THREAD_COUNT)
+        stack.callback(threads.close_pool)
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         bind_data_directory(config.data_directory, binding)
         finish_restore(config.data_directory, disk, get_time_seconds())
@@ -151,7 +166,7 @@ async def _serve_node(
             random.SystemRandom(),
             disk,
             http,
-            workers.run_job,
+            threads.run_job,
             http.open_connection,
             http.check_connection,
             time.thread_time,
@@ -160,7 +175,11 @@ async def _serve_node(
         )
         service = create_service(environment, network)
         state.contexts.append(context)
-        state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]
+
+        def is_ready() -> bool:
+            return service.is_ready() and (state.supervisor is None or state.supervisor.is_ready())
+
+        state.metric_sources += [service.collect_metrics, lambda: {"ready": float(is_ready())}]
 
         tasks = [loop.create_task(service.run())]
         stack.push_async_callback(_cancel_tasks, tasks)
@@ -172,12 +191,26 @@ async def _serve_node(
             state.metric_sources.append(network.collect_metrics)
         state.contexts.append(http.context)  # Last, so that an invalid `outbound.ca_file` delays no other.
         handler = HighestSerialHandler(service, network, environment.get_revocations)
-        server = await stack.enter_async_context(serve_http(config.listen, handler, context))
-        state.metric_sources.append(server.collect_metrics)
-        context.on_authority_removed = server.retire_connections
+        if workers is not None and network is not None:
+            supervisor = state.supervisor = WorkerSupervisor(
+                cast(ReplicaConfig, config),
+                binding.identity,
+                workers.create_service,
+                RequestScheduler(handler, DEFAULT_LIMITS.max_active_requests),
+                handler.list_own_rules() + cast(StateService, service).list_route_rules(),
+                network.get_minimum_serials,
+            )
+            network.hand_over_socket = supervisor.hand_over_peer
+            tasks += await stack.enter_async_context(supervisor.serve_clients(children))
+        else:
+            server = await stack.enter_async_context(serve_http(config.listen, handler, context))
+            state.metric_sources.append(server.collect_metrics)
+            context.on_authority_removed = server.retire_connections
         if config.metrics_listen is not None:
             router = create_monitoring_router(
-                lambda: service.is_ready() and not is_stopping.is_set(), state.collect_metrics
+                lambda: is_ready() and not is_stopping.is_set(),
+                state.collect_metrics,
+                refresh_metrics=state.refresh_metrics,
             )
             await stack.enter_async_context(serve_http(config.metrics_listen, router, context=None))
         logger.info("listening on %s", config.listen)
@@ -214,36 +247,3 @@ async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
-
-
-def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # The default handler also logs the repr of the task, which includes its exception's text or its result.
-    exception, future = context.get("exception"), context.get("future")
-    is_abandoned = future is not None and not isinstance(future, asyncio.Task)
-    is_peer_reset = (is_abandoned and _is_handshake_reset(exception)) or _is_write_after_reset(exception)
-    level = logging.INFO if is_peer_reset else logging.ERROR
-    logger.log(level, "%s", context["message"], exc_info=exception)
-
-
-def _is_handshake_reset(exception: BaseException | None) -> bool:
-    """uvloop leaves its own future unread if a peer resets a TLS handshake just as this node abandons it.
-
-    Unlike this program's errors, that one has no message of its own, and has passed through no Python code.
-    """
-    if not isinstance(exception, ConnectionError) or (exception.errno is None and exception.args):
-        return False
-    return _has_only_uvloop_frames(exception)
-
-
-def _is_write_after_reset(exception: BaseException | None) -> bool:
-    """uvloop's TLS layer can write to a socket that a reset has just closed. It then ends the connection."""
-    return (
-        isinstance(exception, RuntimeError)
-        and str(exception).endswith("the handler is closed")
-        and _has_only_uvloop_frames(exception)
-    )
-
-
-def _has_only_uvloop_frames(exception: BaseException) -> bool:
-    frames = traceback.walk_tb(exception.__traceback__)
-    return all(frame.f_code.co_filename.startswith("uvloop/") for frame, _ in frames)

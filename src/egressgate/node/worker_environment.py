@@ -12,6 +12,7 @@ import msgspec
 
 from egressgate.storage.interfaces import Directory
 from egressgate.transport.interfaces import BulkHandler, PeerIdentity, Request, Response, Worker
+from egressgate.transport.router import RouteRule
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
 
 # `Request.peer` of a worker's own calls. The state process's endpoints for workers allow only this role.
@@ -40,17 +41,31 @@ class WorkerEnvironment:
     peers: WorkerNetwork
     run_in_worker: Worker
 
-    async def call_state(self, endpoint: Endpoint[Message, Reply], message: Message) -> Reply:
+    async def call_state(
+        self,
+        endpoint: Endpoint[Message, Reply],
+        message: Message,
+        send_heartbeat: Callable[[float], None] | None = None,
+    ) -> Reply:
         """Call an endpoint for `WORKER_ROLE`, and raise its error. An overloaded state process delays it."""
         call = Call(endpoint, message, None)
-        request = msgspec.structs.replace(call.request, peer=WORKER_IDENTITY)
+        request = msgspec.structs.replace(call.request, peer=WORKER_IDENTITY, send_heartbeat=send_heartbeat)
         return call.decode_reply(await self.send_to_state(request))
+
+
+class StateService(Protocol):
+    """What a `Service` needs in addition, if workers serve its clients."""
+
+    def list_route_rules(self) -> list[RouteRule]: ...
 
 
 class WorkerService(Protocol):
     """The logic of a worker. The requests for all other paths go to the state process."""
 
     paths: frozenset[str]
+
+    async def run(self) -> None:
+        """Run until the worker ends. An exception is fatal to the worker."""
 
     def get_max_request_bytes(self, request: Request) -> int: ...
 

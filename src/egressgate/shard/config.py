@@ -8,6 +8,8 @@ import msgspec
 from egressgate.ledger.canonical import Name
 from egressgate.transport.config import ReplicaConfig
 
+MAX_WORKER_COUNT = 64
+
 
 class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     """A replica of a shard. Its certificate has the role `shard`."""
@@ -19,3 +21,5 @@ class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     site_quota_mib: Annotated[int, msgspec.Meta(ge=1)] | None = None  # Default: `DEFAULT_SITE_QUOTA_MIB`.
     # Days after its window until a payload that a version has used or excluded expires. Default: never.
     payload_retention_days: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    # Of its ingest workers. Default: `choose_worker_count`.
+    worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_WORKER_COUNT)] | None = None

@@ -27,7 +27,7 @@ from egressgate.shard.site_access import SiteAccess
 from egressgate.shard.usage_endpoints import UsageEndpoints
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.router import Router
+from egressgate.transport.router import Router, RouteRule
 
 
 class ShardService:
@@ -78,6 +78,9 @@ class ShardService:
         return Closure(
             is_closed=is_removed or (isinstance(mirror.ledger, SiteLedger) and mirror.ledger.is_closed)
         )
+
+    def list_route_rules(self) -> list[RouteRule]:
+        return self._router.list_rules()
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._router.get_max_request_bytes(request)

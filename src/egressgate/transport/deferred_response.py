@@ -1,6 +1,7 @@
 """The server's side of `heartbeats`: when a queued request gets one, and when it gets none on purpose."""
 
 import asyncio
+from collections.abc import Callable
 
 from egressgate.transport import heartbeats
 from egressgate.transport.http_message import encode_head
@@ -23,6 +24,10 @@ _HEADS = {  # By whether the body is chunked.
 }
 
 
+def compute_heartbeat_interval(request_count: int) -> float:
+    return min(MIN_INTERVAL_SECONDS + request_count / HEARTBEATS_PER_SECOND, MAX_INTERVAL_SECONDS)
+
+
 class QueuedResponses:
     """The deferred responses whose requests are queued. It moves their clients to replicas that are faster.
 
@@ -33,18 +38,18 @@ class QueuedResponses:
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
-        self._responses: dict[DeferredResponse, None] = {}  # Oldest first. Each is paused only once.
+        self._responses: dict[HeartbeatTimer, None] = {}  # Oldest first. Each is paused only once.
         self._timer: asyncio.TimerHandle | None = None
 
-    def add_response(self, response: "DeferredResponse") -> None:
+    def add_response(self, response: "HeartbeatTimer") -> None:
         self._responses[response] = None
         self._timer = self._timer or self.loop.call_later(PROBE_INTERVAL_SECONDS, self._start_probes)
 
-    def remove_response(self, response: "DeferredResponse") -> None:
+    def remove_response(self, response: "HeartbeatTimer") -> None:
         self._responses.pop(response, None)
 
     def get_interval_seconds(self) -> float:
-        return min(MIN_INTERVAL_SECONDS + len(self._responses) / HEARTBEATS_PER_SECOND, MAX_INTERVAL_SECONDS)
+        return compute_heartbeat_interval(len(self._responses))
 
     def pause_responses(self, count: int) -> None:
         for _ in range(min(count, len(self._responses))):
@@ -57,41 +62,24 @@ class QueuedResponses:
         )
 
 
-class DeferredResponse:
-    """Its head leaves with the first heartbeat. HTTP/1.0, which nginx uses by default, has no chunks."""
+class HeartbeatTimer:
+    """The heartbeats of a queued request. They continue while its handler runs, which a burst delays too."""
 
-    def __init__(self, queued: QueuedResponses, writer: ReplyWriter, *, is_chunked: bool) -> None:
+    def __init__(self, queued: QueuedResponses, send_heartbeat: Callable[[float], None]) -> None:
         self._queued = queued
-        self._writer = writer
-        self._transport = writer.transport
-        self._is_chunked = is_chunked
-        self._unsent_head = _HEADS[is_chunked]
-        self._timer: asyncio.TimerHandle | None = None
-        self._is_paused = False
-
-    def send_heartbeat(self, timeout_seconds: float) -> None:
-        head, self._unsent_head = self._unsent_head, b""
-        if not self._transport.is_closing() and (head or not self._transport.get_write_buffer_size()):
-            self._transport.write(head + self._encode_chunk(heartbeats.encode_heartbeat(timeout_seconds)))
-
-    def start_heartbeats(self) -> None:
-        """They continue while the handler runs, because the burst delays that too."""
-        self._queued.add_response(self)
+        self._send_heartbeat = send_heartbeat
+        queued.add_response(self)
         self._repeat_heartbeat()
 
     def pause_heartbeats(self) -> None:
         self.stop_heartbeats()
-        self.send_heartbeat(MIN_INTERVAL_SECONDS)  # It replaces the timeout of the previous one.
+        self._send_heartbeat(MIN_INTERVAL_SECONDS)  # It replaces the timeout of the previous one.
         self._is_paused = True
         self._timer = self._queued.loop.call_later(PAUSE_SECONDS, self._repeat_heartbeat)
 
-    def send_response(self, response: Response) -> None:
-        self.stop_heartbeats()
-        prefix, suffix = heartbeats.encode_deferred_prefix(response), b""
-        if self._is_chunked:
-            prefix = b"%x\r\n%b" % (len(prefix) + len(response.body), prefix)
-            suffix = b"\r\n" + self._encode_chunk(b"")
-        self._writer.write_reply(prefix, response.body, suffix)
+    def stop_heartbeats(self) -> None:
+        self._queued.remove_response(self)
+        self._timer.cancel()
 
     def handle_disconnect(self) -> None:
         self.stop_heartbeats()
@@ -100,13 +88,30 @@ class DeferredResponse:
 
     def _repeat_heartbeat(self) -> None:
         interval_seconds, self._is_paused = self._queued.get_interval_seconds(), False
-        self.send_heartbeat(2 * interval_seconds)  # The timers of an overloaded server fire late.
+        self._send_heartbeat(2 * interval_seconds)  # The timers of an overloaded server fire late.
         self._timer = self._queued.loop.call_later(interval_seconds, self._repeat_heartbeat)
 
-    def stop_heartbeats(self) -> None:
-        self._queued.remove_response(self)
-        if self._timer is not None:
-            self._timer.cancel()
+
+class DeferredResponse:
+    """Its head leaves with the first heartbeat. HTTP/1.0, which nginx uses by default, has no chunks."""
+
+    def __init__(self, writer: ReplyWriter, *, is_chunked: bool) -> None:
+        self._writer = writer
+        self._transport = writer.transport
+        self._is_chunked = is_chunked
+        self._unsent_head = _HEADS[is_chunked]
+
+    def send_heartbeat(self, timeout_seconds: float) -> None:
+        head, self._unsent_head = self._unsent_head, b""
+        if not self._transport.is_closing() and (head or not self._transport.get_write_buffer_size()):
+            self._transport.write(head + self._encode_chunk(heartbeats.encode_heartbeat(timeout_seconds)))
+
+    def send_response(self, response: Response) -> None:
+        prefix, suffix = heartbeats.encode_deferred_prefix(response), b""
+        if self._is_chunked:
+            prefix = b"%x\r\n%b" % (len(prefix) + len(response.body), prefix)
+            suffix = b"\r\n" + self._encode_chunk(b"")
+        self._writer.write_reply(prefix, response.body, suffix)
 
     def _encode_chunk(self, data: bytes) -> bytes:
         return b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data

@@ -19,7 +19,8 @@ def encode_frame(frame: bytes) -> bytes:
 class FrameParser:
     """Splits a byte stream into frames, in time linear in its length however it is chunked."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
+        self._max_frame_bytes = max_frame_bytes
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # Until the header or frame that starts in `_chunks` is complete.
 
@@ -38,8 +39,8 @@ class FrameParser:
             start = end = offset + HEADER_SIZE_BYTES
             if start <= len(data):
                 size_bytes = int.from_bytes(data[offset:start])
-                if size_bytes > MAX_FRAME_BYTES:
-                    raise FormatError(f"frame has {size_bytes} bytes; the limit is {MAX_FRAME_BYTES}")
+                if size_bytes > self._max_frame_bytes:
+                    raise FormatError(f"frame has {size_bytes} bytes; the limit is {self._max_frame_bytes}")
                 end += size_bytes
             if end > len(data):
                 self._chunks.append(data[offset:])

@@ -1,8 +1,7 @@
 """The HTTP/1.1 server, with bounded connections, requests and memory.
 
 A connection serves one request at a time. Idle connections have no timeout, because sites keep theirs open
-between nights; at the connection limit, an idle one is closed. A request waits in the queue for as long as
-its client does, and gets heartbeats meanwhile, so that a burst causes no further upload or connection.
+between nights; at the connection limit, an idle one is closed. A `Dispatcher` gets each complete request.
 """
 
 import asyncio
@@ -13,9 +12,8 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import asdict, dataclass
-from functools import lru_cache, partial
+from functools import lru_cache
 from http import HTTPStatus
-from typing import Protocol
 from wsgiref.handlers import format_date_time
 
 from httptools import HttpParserUpgrade, HttpRequestParser
@@ -23,16 +21,24 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
 from egressgate.transport import heartbeats
-from egressgate.transport.deferred_response import DeferredResponse, QueuedResponses
+from egressgate.transport.deferred_response import DeferredResponse, compute_heartbeat_interval
 from egressgate.transport.error_body import OverloadedError, encode_error, encode_exception
 from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.reply_writer import ReplyWriter, UnsentReplies
-from egressgate.transport.request_queue import MIN_BATCH_SIZE, SMALLEST_CLASS_BYTES, RequestQueue
+from egressgate.transport.request_queue import SMALLEST_CLASS_BYTES
+from egressgate.transport.request_scheduler import (
+    HEARTBEAT_DELAY_SECONDS,
+    BusyPolicy,
+    Dispatcher,
+    RequestHandler,
+    RequestScheduler,
+    Submission,
+)
 from egressgate.transport.rpc import check_request_size, is_chunk_path
 from egressgate.transport.sockets import create_listener, enable_keepalive
-from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
+from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS, STALLED_UPLOAD_SECONDS
 from egressgate.transport.tls import get_peer_identity, is_distrusted
 from egressgate.transport.tls_transport import TlsTransport
 from egressgate.transport.upload_admission import UploadAdmission
@@ -40,14 +46,8 @@ from egressgate.transport.upload_admission import UploadAdmission
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
 LINGER_SECONDS = 5.0
-# A request gets its first heartbeat after this time, or at once if its backlog usually takes longer.
-HEARTBEAT_DELAY_SECONDS = 0.05
-# The same for an upload whose body is not read yet. A reverse proxy's body is read after this time.
+# An upload that waits gets its first heartbeat after this time. A reverse proxy's body is read after it.
 UPLOAD_HEARTBEAT_DELAY_SECONDS = 0.5
-USUAL_SERVICE_SECONDS = 0.001
-# A client that reads no heartbeats would time out, so its request is refused instead of waiting longer.
-MAX_SILENT_WAIT_SECONDS = 1.5
-MAX_SILENT_BACKLOG = 500
 # By the consecutive refusals on a connection. Jitter adds up to as much again.
 RETRY_DELAYS_SECONDS = (1.0, 2.0, 4.0)
 _MAX_EVICTION_DRAW_COUNT = 64
@@ -55,19 +55,11 @@ _MAX_EVICTION_DRAW_COUNT = 64
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
 
-class RequestHandler(Protocol):
-    """The part of `Service` and of `Router` that the server uses."""
-
-    def get_max_request_bytes(self, request: Request) -> int: ...
-
-    async def handle_request(self, request: Request) -> Response: ...
-
-
 @dataclass(frozen=True, slots=True)
 class ServerLimits:
     max_connections: int = 2**16
     max_active_requests: int = 4096
-    max_buffered_bytes: int = 512 << 20  # The bodies of all requests together.
+    max_buffered_bytes: int = 512 << 20  # The bodies of all requests together. Uploads get half.
     max_unsent_bytes: int = 256 << 20  # The distinct bodies of all replies that wait for their clients.
     request_timeout_seconds: float = 120  # From the first byte of a request to its last.
     # A certificate is verified in the handshake only, so this bounds its use after it expires.
@@ -78,21 +70,23 @@ DEFAULT_LIMITS = ServerLimits()
 
 
 class HttpServer:
-    """The state that all connections share."""
+    """The state that all connections share. By default, `dispatcher` is `scheduler`."""
 
-    def __init__(self, handler: RequestHandler, limits: ServerLimits) -> None:
-        self.handler = handler
+    def __init__(
+        self, scheduler: RequestScheduler, limits: ServerLimits, dispatcher: Dispatcher | None = None
+    ) -> None:
+        self.scheduler = scheduler
+        self.dispatcher = dispatcher or scheduler
         self.limits = limits
         self.port = 0
         self.loop = asyncio.get_running_loop()
         self.connections: list[_HttpConnection] = []  # Each knows its index.
-        self.tasks: dict[_HttpConnection, asyncio.Task[None]] = {}
+        self.unanswered: set[_HttpConnection] = set()  # They have a request, and may be closed.
+        self._is_drained = asyncio.Event()
         self.buffered_bytes = 0
         self.unsent_replies = UnsentReplies(limits.max_unsent_bytes)
         self.request_count = 0
-        self.queue = RequestQueue()
-        self.queued_responses = QueuedResponses()
-        self.uploads = UploadAdmission()
+        self.uploads = UploadAdmission(limits.max_buffered_bytes // 2)
         self.overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.
@@ -100,15 +94,38 @@ class HttpServer:
         self._max_connections = min(limits.max_connections, max_open_files * 3 // 4)
 
     def collect_metrics(self) -> dict[str, float]:
+        queue = self.scheduler.queue
+        queued_count = len(queue) + len(self.uploads.waiting) + len(self.uploads.paused)
         return {
             "http_requests_total": self.request_count,
             "http_overload_rejections_total": self.overload_count,
             "refused_credentials_total": handshake_refusals.refusal_count + request_refusals.refusal_count,
-            "http_active_requests": len(self.tasks),
-            "http_queued_requests": len(self.queue) + len(self.uploads.waiting),
+            "http_active_requests": len(self.unanswered) - len(queue),
+            "http_queued_requests": queued_count,
             "http_connections_total": self._connection_count,
             "http_open_connections": len(self.connections),
         }
+
+    def create_connection(self) -> asyncio.Protocol:
+        return _HttpConnection(self)
+
+    async def close_connections(self) -> None:
+        """Complete requests get `DRAIN_TIMEOUT_SECONDS` to finish."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
+                while self.unanswered:
+                    self._is_drained.clear()
+                    await self._is_drained.wait()
+        for connection in list(self.unanswered):
+            connection.drop_request()
+        self.scheduler.cancel_handlers()
+        for connection in list(self.connections):
+            connection.transport.abort()
+
+    def record_answer(self, connection: "_HttpConnection") -> None:
+        self.unanswered.discard(connection)
+        if not self.unanswered:
+            self._is_drained.set()
 
     def add_connection(self, connection: "_HttpConnection") -> None:
         self._connection_count += 1
@@ -143,7 +160,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def __init__(self, server: HttpServer) -> None:
         super().__init__(HttpRequestParser)
-        server.queue.record_accept()
+        server.scheduler.queue.record_accept()
         self.index: int | None = None  # In `server.connections`.
         self.has_request = False  # A complete request is queued, or its handler is running.
         self._refusal_count = 0  # Since the last request that was started.
@@ -152,10 +169,12 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._timer: asyncio.TimerHandle | None = None
         self._retirement_timer: asyncio.TimerHandle | None = None
         self._is_receiving = False
-        self._has_bypassed_admission = False  # The current upload then waits in the request queue.
+        self._is_upload = False  # Whether `server.uploads` knows the current request.
+        self._has_skipped_admission = False  # The current upload then waits in the request queue.
+        self._submission: Submission | None = None
         self._url = b""
         self._head_without_upgrade: bytes | None = None  # Set until `feed_parser` has parsed it.
-        self._request = Request("", "")  # The current request. It has its body only while it is queued.
+        self._request = Request("", "")  # The current request, without its body.
         self._heartbeat_time = 0.0  # Of the request's head, or of the last heartbeat during its body.
         self._deferred: DeferredResponse | None = None  # From the current request's first heartbeat.
         self._is_http_1_1 = False
@@ -191,12 +210,15 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._cancel_timer()
         if self._retirement_timer is not None:
             self._retirement_timer.cancel()
-        if self not in self._server.tasks:
-            self._server.queue.remove_request(self)
+        if self.has_request:
+            self.drop_request()
+        else:
             self._release_body()
-        if self._deferred is not None:
-            self._deferred.handle_disconnect()
         self._request = Request("", "")  # Its `send_heartbeat` forms a reference cycle.
+
+    def drop_request(self) -> None:
+        if self._submission is not None:
+            self._submission.handle_disconnect()
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
@@ -205,6 +227,10 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
                 self._refuse_and_close(self._refusal)
             elif self._timer is None:
                 self._wait_for_body()
+            elif self._is_upload and not self._server.uploads.record_received_bytes(
+                self, self._buffered_bytes
+            ):
+                self._pause_upload()
         self._expect_body()
 
     def _expect_body(self) -> None:
@@ -215,25 +241,43 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def resume_upload(self) -> None:
         self._start_request_timer()
-        if self._deferred is not None:
-            self._deferred.stop_heartbeats()
         self.transport.resume_reading()
 
-    def _wait_for_body(self) -> None:
-        server, is_upload = self._server, self._content_length and is_chunk_path(self._request.path)
-        if not is_upload or server.uploads.admit_upload(self, self._content_length):
-            self._start_request_timer()
-            return
-        self.transport.pause_reading()
-        if self._request.send_heartbeat is not None:
-            is_duplex = self._request.headers.get("connection") == heartbeats.DUPLEX_OPTION
-            callback = self._start_heartbeats if is_duplex else self._bypass_admission
-            self._timer = server.loop.call_later(UPLOAD_HEARTBEAT_DELAY_SECONDS, callback)
+    def refuse_upload(self) -> None:
+        self._expire_request()
 
-    def _bypass_admission(self) -> None:
-        self._has_bypassed_admission = True
-        self._server.uploads.remove_upload(self)
-        self.resume_upload()
+    def _wait_for_body(self) -> None:
+        self._is_upload = bool(self._content_length) and is_chunk_path(self._request.path)
+        if not self._is_upload or self._server.uploads.admit_upload(self, self._content_length):
+            self._start_request_timer()
+        else:
+            self._pause_upload()
+
+    def _pause_upload(self) -> None:
+        self.transport.pause_reading()
+        self._start_upload_timer()
+
+    def _start_upload_timer(self, delay_seconds: float = UPLOAD_HEARTBEAT_DELAY_SECONDS) -> None:
+        self._cancel_timer()
+        self._timer = self._server.loop.call_later(delay_seconds, self._report_upload_wait)
+
+    def _report_upload_wait(self) -> None:
+        """Keep the sender from repeating an upload that is paused or complete, while others advance."""
+        server, uploads = self._server, self._server.uploads
+        if self._request.send_heartbeat is None:
+            return
+        if self.has_request or self._request.headers.get("connection") == heartbeats.DUPLEX_OPTION:
+            interval_seconds = max(compute_heartbeat_interval(len(uploads)), UPLOAD_HEARTBEAT_DELAY_SECONDS)
+            # With a hung disk or state process, the sender must try another replica.
+            deadline = uploads.progress_time + STALLED_UPLOAD_SECONDS
+            if self.has_request:
+                deadline = uploads.answer_time + interval_seconds
+            if server.loop.time() < deadline:
+                self._defer_response().send_heartbeat(2 * interval_seconds)
+            self._start_upload_timer(interval_seconds)
+        elif self in uploads.waiting:
+            self._has_skipped_admission = True
+            uploads.skip_wait(self)
 
     def _start_request_timer(self) -> None:
         self._cancel_timer()
@@ -265,7 +309,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def on_message_begin(self) -> None:
         if self.has_request or self._writer.is_busy:
             raise FormatError("pipelined requests are not supported")
-        self._is_receiving, self._has_bypassed_admission = True, False
+        self._is_receiving, self._is_upload, self._has_skipped_admission = True, False, False
         self._url = b""
 
     def on_url(self, part: bytes) -> None:
@@ -307,7 +351,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             record_signer=self._writer.record_signer,
         )
         try:
-            self._max_request_bytes = server.handler.get_max_request_bytes(self._request)
+            self._max_request_bytes = server.dispatcher.get_max_request_bytes(self._request)
             self._content_length = int(headers.get("content-length", 0))
             check_request_size(self._content_length, self._max_request_bytes)
         except Exception as error:
@@ -340,66 +384,42 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._is_receiving, self._content_length = False, 0
         self._cancel_timer()
         if refusal is not None:
-            self._send_response(refusal)
+            self.send_response(refusal)
             return
-        self._request, self.has_request = replace(self._request, body=body), True
-        is_upload = len(body) >= SMALLEST_CLASS_BYTES and is_chunk_path(self._request.path)
-        if is_upload and not self._has_bypassed_admission:
-            server.uploads.record_complete_body(self, len(body))  # It has had its turn.
-            self.start_handler()
-        elif len(server.tasks) < MIN_BATCH_SIZE and not server.queue:
-            self.start_handler()
-        elif (
-            len(body) >= SMALLEST_CLASS_BYTES and server.buffered_bytes > server.limits.max_buffered_bytes / 2
-        ):
-            self.refuse_request()  # Queued bodies cannot be evicted, so large ones leave room for small ones.
+        policy, is_large = BusyPolicy.QUEUE, len(body) >= SMALLEST_CLASS_BYTES
+        if is_large and is_chunk_path(self._request.path):
+            server.uploads.record_complete_body(self, len(body))
+            if not self._has_skipped_admission:
+                policy = BusyPolicy.START
+                self._start_upload_timer()
         else:
-            self._enqueue_request(len(body))
+            server.uploads.remove_upload(self)
+            if is_large and server.buffered_bytes > server.limits.max_buffered_bytes / 2:
+                policy = BusyPolicy.REFUSE  # Queued bodies cannot be evicted, so leave room for small ones.
+        self.has_request = True
+        server.unanswered.add(self)
+        submission = server.dispatcher.submit_request(replace(self._request, body=body), self, policy)
+        self._submission = submission if self.has_request else None
 
-    def start_handler(self) -> None:
-        server = self._server
-        if len(server.tasks) >= server.limits.max_active_requests:
-            self.refuse_request()
-            return
-        self._cancel_timer()
-        if self._deferred is not None:
-            server.queued_responses.remove_response(self._deferred)
+    def send_response(self, response: Response) -> None:
         self._refusal_count = 0
-        server.tasks[self] = server.loop.create_task(self._serve_request(self._take_request()))
+        self._send_response(response)
 
     def refuse_request(self) -> None:
-        self._server.queue.remove_request(self)
-        self._take_request()
-        self._send_response(encode_error(self._create_overload_error()))
+        if self.transport.is_closing():
+            self._end_request()
+        else:
+            self._send_response(encode_error(self._create_overload_error()))
 
     def handle_error(self, error: EgressGateError) -> None:
         if not self.has_request:  # Otherwise the connection closes after that request's response.
             self._refuse_and_close(encode_error(error))
-
-    def _take_request(self) -> Request:
-        request, self._request = self._request, replace(self._request, body=b"")
-        return request
 
     def _create_overload_error(self) -> OverloadedError:
         self._server.overload_count += 1
         self._refusal_count += 1
         delay_seconds = RETRY_DELAYS_SECONDS[: self._refusal_count][-1] * random.uniform(1, 2)
         return OverloadedError("the server is overloaded", delay_seconds)
-
-    def _enqueue_request(self, size_bytes: int) -> None:
-        loop, backlog = self._server.loop, self._server.queue.add_request(self, size_bytes)
-        if self._request.send_heartbeat is None:
-            if backlog > MAX_SILENT_BACKLOG:
-                self.refuse_request()
-            else:
-                self._timer = loop.call_later(MAX_SILENT_WAIT_SECONDS, self.refuse_request)
-        elif backlog * USUAL_SERVICE_SECONDS > HEARTBEAT_DELAY_SECONDS:
-            self._start_heartbeats()
-        else:
-            self._timer = loop.call_later(HEARTBEAT_DELAY_SECONDS, self._start_heartbeats)
-
-    def _start_heartbeats(self) -> None:
-        self._defer_response().start_heartbeats()
 
     def _report_progress(self) -> None:
         """Show the progress of an upload that a TCP relay has buffered, which its acknowledgements hide."""
@@ -413,22 +433,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def _defer_response(self) -> DeferredResponse:
         if self._deferred is None:
-            queued = self._server.queued_responses
-            self._deferred = DeferredResponse(queued, self._writer, is_chunked=self._is_http_1_1)
+            self._deferred = DeferredResponse(self._writer, is_chunked=self._is_http_1_1)
         return self._deferred
-
-    async def _serve_request(self, request: Request) -> None:
-        server = self._server
-        try:
-            self._send_response(await server.handler.handle_request(request))
-        except Exception as error:
-            self._send_response(encode_exception(error))
-        except asyncio.CancelledError:
-            self._release_body()
-            self.transport.abort()
-            raise
-        finally:
-            del server.tasks[self]
 
     def _refuse_largest_body(self, own_body_bytes: int) -> None:
         """Free the largest incomplete body, so that slow senders of large ones cannot exclude small ones."""
@@ -443,11 +449,17 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         """Reply to a request that has not arrived completely. The rest of it is discarded unparsed."""
         self.is_parsing = False
         self._send_response(response)
+        if self._is_upload and not self.transport.is_closing():
+            self.transport.resume_reading()
 
-    def _send_response(self, response: Response) -> None:
-        self.has_request = False
+    def _end_request(self) -> None:
+        self.has_request, self._submission = False, None
+        self._server.record_answer(self)
         self._cancel_timer()
         self._release_body()
+
+    def _send_response(self, response: Response) -> None:
+        self._end_request()
         if self.transport.is_closing():
             return
         headers = {
@@ -494,8 +506,8 @@ async def serve_http(
     limits: ServerLimits = DEFAULT_LIMITS,
 ) -> AsyncIterator[HttpServer]:
     """Listen on `address`. On exit, active requests get `DRAIN_TIMEOUT_SECONDS` to finish."""
-    server = HttpServer(handler, limits)
-    listener = await create_listener(address, partial(_HttpConnection, server), context)
+    server = HttpServer(RequestScheduler(handler, limits.max_active_requests), limits)
+    listener = await create_listener(address, server.create_connection, context)
     for listening_socket in listener.sockets:  # Accepted sockets inherit its options.
         enable_keepalive(listening_socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
     server.port = listener.sockets[0].getsockname()[1]
@@ -503,12 +515,4 @@ async def serve_http(
         yield server
     finally:
         listener.close()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
-                while server.tasks or server.queue:
-                    await (asyncio.wait(server.tasks.values()) if server.tasks else asyncio.sleep(0))
-        for task in server.tasks.values():
-            task.cancel()
-        for connection in list(server.connections):
-            server.queue.remove_request(connection)
-            connection.transport.abort()
+        await server.close_connections()

@@ -9,6 +9,8 @@ may also reset a link, so a disconnect is reported only after the first new dial
 
 Both ends offer two ALPN protocols: one derived from their group identity, then `OTHER_GROUP_PROTOCOL`.
 The handshake selects the second only if the identities differ.
+
+The workers of two members use the same port. Their connection starts with `WORKER_PREAMBLE`, before TLS.
 """
 
 import asyncio
@@ -17,8 +19,8 @@ import math
 import random
 import socket
 import ssl
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
@@ -35,12 +37,13 @@ from egressgate.transport.interfaces import BulkHandler, LinkState, PeerIdentity
 from egressgate.transport.resolver import Resolver
 from egressgate.transport.retirement_code import compute_certificate_code, read_refused_codes
 from egressgate.transport.sliced_write import write_message
+from egressgate.transport.socket_acceptor import accept_sockets, peek_first_byte
 from egressgate.transport.sockets import (
     TransferState,
-    create_listener,
     enable_keepalive,
     race_addresses,
     read_transfer_state,
+    serve_socket,
     set_socket_option,
 )
 from egressgate.transport.timing import (
@@ -63,6 +66,7 @@ from egressgate.transport.tls_transport import connect_tls
 HELLO_FRAME = b"egressgate-peer/v1"
 BULK_HELLO_FRAME = b"egressgate-bulk/v1"  # The dialler's first frame on a connection of `bulk_calls`.
 OTHER_GROUP_PROTOCOL = "egressgate-other-group"
+WORKER_PREAMBLE = b"W"  # No TLS record starts with it, so a member without workers closes the connection.
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
 # The kernel sends a hung process's queued bytes, and followers count their arrival as the leader's progress.
 MAX_UNSENT_KERNEL_BYTES = 32 << 10
@@ -201,7 +205,7 @@ class _Link(asyncio.Protocol):
         if is_distrusted(self.transport):
             raise AuthorizationError("an authority was removed during the set-up of this link")
         _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
-        set_socket_option(self._socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
+        self._network.limit_unsent_bytes(self._socket)
         if BULK_HELLO_FRAME in (first_frame, self._hello_frame):
             self.bulk_connection = self._network.add_bulk_connection(self)
             self.is_setup_finished.set()
@@ -259,6 +263,7 @@ class TlsPeerNetwork:
         )
         for context in (self.server_context, self.client_context):
             context.on_authority_removed = self.close_links
+        self.hand_over_socket: Callable[[socket.socket], None] | None = None  # To one of its workers.
         self.bulk_calls = BulkCalls(self._dial_bulk_connection)
         self._group = group
         self._config = config
@@ -317,6 +322,9 @@ class TlsPeerNetwork:
         link_serials = [link.serial for peer in peers for link in peer.links]
         return max([*link_serials, *(peer.minimum_serial for peer in peers)], default=0)
 
+    def get_minimum_serials(self) -> dict[int, int]:
+        return {member_id: peer.minimum_serial for member_id, peer in self._peers.items()}
+
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         if member_id == self._config.member_id:
             return
@@ -339,19 +347,20 @@ class TlsPeerNetwork:
     @asynccontextmanager
     async def serve_links(self) -> AsyncIterator[None]:
         """Listen for peers and dial them, for the duration of the context."""
-        listener = await create_listener(
-            self._config.peer_listen, partial(_Link, self, None), self.server_context
-        )
-        self._is_serving = True
-        tasks = [asyncio.create_task(self._maintain_link(member_id)) for member_id in self._peers]
-        try:
+        with ExitStack() as stack:
+            stack.callback(self.close_links)
+            self._is_serving = True
+            stack.callback(setattr, self, "_is_serving", False)
+            stack.enter_context(accept_sockets(self._config.peer_listen, self._take_socket))
+            for member_id in self._peers:
+                stack.callback(asyncio.create_task(self._maintain_link(member_id)).cancel)
             yield
-        finally:
-            self._is_serving = False
-            listener.close()
-            for task in tasks:
-                task.cancel()
-            self.close_links()
+
+    def serve_socket(self, tcp_socket: socket.socket) -> None:
+        serve_socket(tcp_socket, partial(_Link, self, None), self.server_context)
+
+    def limit_unsent_bytes(self, tcp_socket: socket.socket) -> None:
+        set_socket_option(tcp_socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
 
     def close_links(self) -> None:
         for link in [link for peer in self._peers.values() for link in peer.links]:
@@ -444,6 +453,16 @@ class TlsPeerNetwork:
         except Exception as error:
             self._record_failure(error)
 
+    def _take_socket(self, tcp_socket: socket.socket) -> bool:
+        def route_socket(first_byte: bytes) -> None:
+            if first_byte == WORKER_PREAMBLE and self.hand_over_socket is not None:
+                self.hand_over_socket(tcp_socket)
+            else:
+                self.serve_socket(tcp_socket)
+
+        peek_first_byte(tcp_socket, route_socket)
+        return True
+
     def _report_disconnect(self, member_id: int) -> None:
         peer = self._peers[member_id]
         if peer.disconnect_timer is None:
@@ -524,3 +543,29 @@ class TlsPeerNetwork:
             link.close()
             raise
         return link
+
+
+class WorkerPeerNetwork(TlsPeerNetwork):
+    """A worker's bulk calls, to and from any worker of another member. It keeps no link."""
+
+    def __init__(self, config: ReplicaConfig, group: GroupIdentity) -> None:
+        super().__init__(config, group)
+        self._is_serving = True
+
+    def raise_minimum_serials(self, serials: dict[int, int]) -> None:
+        for member_id, serial in serials.items():
+            if serial > self._peers[member_id].minimum_serial:
+                self.set_minimum_serial(member_id, serial)
+
+    def serve_socket(self, tcp_socket: socket.socket) -> None:
+        with suppress(OSError):
+            tcp_socket.recv(len(WORKER_PREAMBLE), socket.MSG_DONTWAIT)  # The state process has seen it.
+        super().serve_socket(tcp_socket)
+
+    def limit_unsent_bytes(self, tcp_socket: socket.socket) -> None:
+        """Do nothing: these bytes are no sign of life, and a limit costs a system call for each part."""
+
+    async def _run_handshake(self, member_id: int, tcp_socket: socket.socket, hello_frame: bytes) -> _Link:
+        with suppress(OSError):  # The handshake then fails too.
+            tcp_socket.send(WORKER_PREAMBLE)
+        return await super()._run_handshake(member_id, tcp_socket, hello_frame)

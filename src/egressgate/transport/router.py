@@ -7,7 +7,7 @@ an error or a log line.
 import contextlib
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -49,8 +49,12 @@ class Admission(Protocol):
 
 
 @dataclass(frozen=True, slots=True)
-class _Route:
-    handler: Handler
+class RouteRule:
+    """What a server checks before it reads a request's body."""
+
+    method: str
+    path: str
+    is_prefix: bool
     roles: frozenset[str] | None
     max_request_bytes: int
     is_signed: bool = False
@@ -61,12 +65,17 @@ class _Route:
         return self.max_request_bytes
 
 
+class _Route(NamedTuple):
+    rule: RouteRule
+    handler: Handler
+
+
 class Router:
     """Authorises requests and dispatches them. `roles` are certificate roles; None needs no certificate."""
 
     def __init__(self) -> None:
         self._endpoint_routes: dict[str, _Route] = {}
-        self._raw_routes: list[tuple[str, str, _Route]] = []  # Longest path prefix first.
+        self._raw_routes: list[_Route] = []  # Longest path prefix first.
         self._rejection_share = FairShare()
 
     def add_endpoint(
@@ -120,18 +129,29 @@ class Router:
         max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES,
     ) -> None:
         """Add a handler for the paths that start with `path_prefix`. The longest matching prefix wins."""
-        route = _Route(handler, None if roles is None else frozenset(roles), max_request_bytes)
-        self._raw_routes.append((method, path_prefix, route))
-        self._raw_routes.sort(key=lambda entry: -len(entry[1]))
+        allowed_roles = None if roles is None else frozenset(roles)
+        self.add_route(RouteRule(method, path_prefix, True, allowed_roles, max_request_bytes), handler)
+
+    def add_route(self, rule: RouteRule, handler: Handler) -> None:
+        if rule.is_prefix:
+            self._raw_routes.append(_Route(rule, handler))
+            self._raw_routes.sort(key=lambda route: -len(route.rule.path))
+        elif rule.path in self._endpoint_routes:
+            raise ValueError(f"endpoint {rule.path} already has a handler")
+        else:
+            self._endpoint_routes[rule.path] = _Route(rule, handler)
+
+    def list_rules(self) -> list[RouteRule]:
+        return [route.rule for route in (*self._endpoint_routes.values(), *self._raw_routes)]
 
     def get_max_request_bytes(self, request: Request) -> int:
         """Return the body limit for `request`, whose body is unread, or raise the error that refuses it."""
-        return self._find_authorized_route(request).get_max_request_bytes(request)
+        return self._find_authorized_route(request).rule.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
         try:
             route = self._find_authorized_route(request)
-            check_request_size(len(request.body), route.get_max_request_bytes(request))
+            check_request_size(len(request.body), route.rule.get_max_request_bytes(request))
             response = await route.handler(request)
         except Exception as error:
             response = encode_exception(error)
@@ -148,24 +168,22 @@ class Router:
         roles: Collection[str] | None,
         is_signed: bool = False,
     ) -> None:
-        if endpoint.path in self._endpoint_routes:
-            raise ValueError(f"endpoint {endpoint.path} already has a handler")
         allowed_roles = None if roles is None else frozenset(roles)
-        self._endpoint_routes[endpoint.path] = _Route(
-            handler, allowed_roles, endpoint.max_request_bytes, is_signed
-        )
+        rule = RouteRule("POST", endpoint.path, False, allowed_roles, endpoint.max_request_bytes, is_signed)
+        self.add_route(rule, handler)
 
     def _find_authorized_route(self, request: Request) -> _Route:
         route = self._find_route(request)
-        if route.roles is not None and (request.peer is None or request.peer.role not in route.roles):
-            raise AuthorizationError(f"the request needs a certificate with role {_join_roles(route.roles)}")
+        roles = route.rule.roles
+        if roles is not None and (request.peer is None or request.peer.role not in roles):
+            raise AuthorizationError(f"the request needs a certificate with role {_join_roles(roles)}")
         return route
 
     def _find_route(self, request: Request) -> _Route:
         if request.method == "POST" and request.path in self._endpoint_routes:
             return self._endpoint_routes[request.path]
-        for method, path_prefix, route in self._raw_routes:
-            if request.method == method and request.path.startswith(path_prefix):
+        for route in self._raw_routes:
+            if request.method == route.rule.method and request.path.startswith(route.rule.path):
                 return route
         raise NotFoundError("no endpoint has this method and path")
 

@@ -34,6 +34,8 @@ _TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI16xQ")
 # accept None and a closed socket, and leave it to the transport to report the failure.
 ConnectionSocket = socket.socket | TransportSocket | None
 
+_connecting_tasks: set[asyncio.Task[None]] = set()  # The event loop keeps only weak references.
+
 
 async def create_listener(
     address: str, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
@@ -52,6 +54,22 @@ async def create_listener(
         )
     except (OSError, ValueError) as error:
         raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error
+
+
+def serve_socket(
+    tcp_socket: socket.socket, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext
+) -> None:
+    """Serve an accepted connection, as a listener from `create_listener` would."""
+
+    async def connect_protocol() -> None:
+        try:
+            await loop.connect_accepted_socket(lambda: TlsTransport(create_protocol(), context), tcp_socket)
+        except OSError:
+            tcp_socket.close()
+
+    loop = asyncio.get_running_loop()
+    _connecting_tasks.add(task := loop.create_task(connect_protocol()))
+    task.add_done_callback(_connecting_tasks.discard)
 
 
 async def race_addresses(

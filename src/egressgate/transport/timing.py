@@ -71,6 +71,12 @@ PEER_TIMEOUT_SECONDS = 3
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
+# Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.
+STALLED_UPLOAD_SECONDS = 5.0
+# A state process asks each worker for its metrics this often, which also shows that the worker runs.
+WORKER_CHECK_INTERVAL_SECONDS = 0.5
+# A worker that is silent for this long is replaced. That repeats its uploads, so a slow one must not count.
+WORKER_TIMEOUT_SECONDS = 5.0
 
 # A leader's first recheck after a change. It tells the witnesses of their quorum, and updates an absent one.
 FIRST_RECHECK_SECONDS = 60.0

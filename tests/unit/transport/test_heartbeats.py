@@ -14,7 +14,7 @@ import pytest
 import uvloop
 
 from egressgate.errors import FormatError, UnavailableError
-from egressgate.transport import deferred_response, heartbeats, http_server, request_queue
+from egressgate.transport import deferred_response, heartbeats, request_queue, request_scheduler
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.config import OutboundConfig
@@ -93,7 +93,7 @@ def create_router(bodies: list[bytes]) -> Router:
 def is_queue_running(monkeypatch: pytest.MonkeyPatch) -> asyncio.Event:
     """Every request is queued, and none starts while the event is clear."""
     event, start_batch = asyncio.Event(), request_queue._SizeClass.start_batch
-    monkeypatch.setattr(http_server, "MIN_BATCH_SIZE", 0)
+    monkeypatch.setattr(request_scheduler, "MIN_BATCH_SIZE", 0)
     monkeypatch.setattr(
         request_queue._SizeClass, "start_batch", lambda *arguments: event.is_set() and start_batch(*arguments)
     )
@@ -146,9 +146,9 @@ def test_client_that_reads_no_heartbeats_is_refused_with_growing_delays(
                 response = await reader.readuntil(b"}")
                 assert response.startswith(b"HTTP/1.1 503")
                 assert b"\r\nretry-after: %d\r\n" % expected_seconds in response
-            assert not server.queue
+            assert not server.scheduler.queue
 
-    monkeypatch.setattr(http_server, "MAX_SILENT_WAIT_SECONDS", 0.1)
+    monkeypatch.setattr(request_scheduler, "MAX_SILENT_WAIT_SECONDS", 0.1)
     monkeypatch.setattr(random, "uniform", min)
     uvloop.run(run())
 
@@ -163,7 +163,7 @@ def test_queued_large_bodies_leave_memory_for_small_ones(is_queue_running: async
             for size_bytes in [100_000] * 5 + [20_000] * 5:
                 url, request = f"http://127.0.0.1:{server.port}", Request("POST", "/", bytes(size_bytes))
                 tasks.append(asyncio.create_task(http.send_request(url, request, WAIT_TIMEOUT_SECONDS)))
-                await wait_until(lambda: len(server.queue) + server.overload_count == len(tasks))
+                await wait_until(lambda: len(server.scheduler.queue) + server.overload_count == len(tasks))
             is_queue_running.set()
             assert [(await task).status for task in tasks] == [409] * 2 + [503] * 3 + [409] * 5
 
@@ -199,9 +199,9 @@ def test_pauses_spread_only_if_their_clients_disconnect(
                 *(send_request(http, f"http://127.0.0.1:{server.port}") for _ in range(30))
             )
             await wait_until(lambda: counts["queued"] == 30)
-            server.queued_responses._start_probes()
+            server.scheduler.queued_responses._start_probes()
             await wait_until(lambda: counts["paused"] >= expected_pause_count)
-            await wait_until(lambda: not (is_served_elsewhere and server.queue))
+            await wait_until(lambda: not (is_served_elsewhere and server.scheduler.queue))
             is_queue_running.set()
             await clients
 
@@ -228,11 +228,11 @@ def test_clients_of_a_lone_busy_replica_are_served_by_its_peer(monkeypatch: pyte
             serve_http("127.0.0.1:0", create_router([]), None) as idle_server,
             asyncio.timeout(WAIT_TIMEOUT_SECONDS),
         ):
-            monkeypatch.setattr(busy_server.queue, "_start_batches", lambda _: None)
+            monkeypatch.setattr(busy_server.scheduler.queue, "_start_batches", lambda _: None)
             urls = [f"http://127.0.0.1:{server.port}" for server in (busy_server, idle_server)]
             assert await asyncio.gather(*(call_replicas(urls) for _ in range(100))) == [urls[1:]] * 100
 
-    monkeypatch.setattr(http_server, "MIN_BATCH_SIZE", 0)
+    monkeypatch.setattr(request_scheduler, "MIN_BATCH_SIZE", 0)
     uvloop.run(run())
 
 

@@ -123,7 +123,7 @@ def test_arbitrary_request_bytes_leak_no_buffer_task_or_exception(start_line, fr
             writer.close()
             assert (await exchange_bytes(server.port, LAST_REQUEST))[0] == [200]
             await wait_until(lambda: not server.connections)
-            assert (server.buffered_bytes, server.tasks, contexts) == (0, {}, [])
+            assert (server.buffered_bytes, server.scheduler.tasks, contexts) == (0, {}, [])
 
     uvloop.run(run())
 
@@ -150,7 +150,7 @@ def test_connection_limit_evicts_an_idle_connection_and_not_an_active_one():
         is_released = asyncio.Event()
         async with start_echo_server(is_released=is_released, max_connections=2) as server:
             first = asyncio.create_task(exchange_bytes(server.port, LAST_REQUEST))
-            await wait_until(lambda: server.tasks)
+            await wait_until(lambda: server.scheduler.tasks)
             idle = asyncio.create_task(exchange_bytes(server.port, b"GET /"))
             await wait_until(lambda: len(server.connections) == 2)
             last = asyncio.create_task(exchange_bytes(server.port, LAST_REQUEST))
@@ -177,10 +177,10 @@ def test_cancelled_call_keeps_its_connection_and_its_reply_reaches_no_other_call
                 )
 
             cancelled = send_body(b"cancelled")
-            await wait_until(lambda: server.tasks)
+            await wait_until(lambda: server.scheduler.tasks)
             cancelled.cancel()
             second = send_body(b"second")
-            await wait_until(lambda: len(server.tasks) == 2)
+            await wait_until(lambda: len(server.scheduler.tasks) == 2)
             is_released.set()
             assert (await second).body == b"second"
             assert (await send_body(b"third")).body == b"third"
@@ -323,7 +323,7 @@ async def deliver_reads(*reads):
             (connection,) = server.connections
             for data in reads:
                 connection.data_received(data)
-                await asyncio.gather(*server.tasks.values())
+                await asyncio.gather(*server.scheduler.tasks.values())
             connection.retire_connection()
             received = await asyncio.wait_for(reader.read(), WAIT_TIMEOUT_SECONDS)
     return [int(status) for status in re.findall(rb"HTTP/1\.1 (\d+)", received)], received

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 import uvloop
 
-from egressgate.transport import http_server, request_queue
+from egressgate.transport import request_queue, request_scheduler
 from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.request_queue import MAX_ACCEPTS_PER_BATCH, MAX_BATCH_SECONDS, RequestQueue
@@ -132,8 +132,8 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
         async with serve_http("127.0.0.1:0", create_router(requests, is_released), None) as server:
             clients = [await asyncio.open_connection("127.0.0.1", server.port) for _ in range(10)]
             with monkeypatch.context() as patch:  # The queue then holds one request, and never starts it.
-                patch.setattr(http_server, "MAX_SILENT_BACKLOG", 0)
-                patch.setattr(http_server, "MAX_SILENT_WAIT_SECONDS", 600)
+                patch.setattr(request_scheduler, "MAX_SILENT_BACKLOG", 0)
+                patch.setattr(request_scheduler, "MAX_SILENT_WAIT_SECONDS", 600)
                 patch.setattr(random, "uniform", lambda *_: 1.75)
                 patch.setattr(request_queue._SizeClass, "start_batch", lambda *_: None)
                 for count, (_, writer) in enumerate(clients, 1):
@@ -148,7 +148,7 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
             is_released.set()
             writer.write(GET_ROOT)
             assert (await reader.readline()).startswith(b"HTTP/1.1 200")
-            assert (len(requests), len(server.queue)) == (9, 0)
+            assert (len(requests), len(server.scheduler.queue)) == (9, 0)
 
     uvloop.run(run())
 

@@ -13,7 +13,8 @@ import pytest
 import uvloop
 
 from egressgate.errors import UnavailableError
-from egressgate.node.runner import _log_loop_exception, run_node
+from egressgate.node.logs import log_loop_exception
+from egressgate.node.runner import run_node
 from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import OutboundConfig, parse_address
@@ -201,13 +202,13 @@ def test_write_to_a_closed_transport_is_an_error_only_outside_uvloop(caplog):
             await writer.wait_closed()
         with pytest.raises(RuntimeError) as raised:
             writer.write(b"late")
-        _log_loop_exception(loop, {"message": "from this program", "exception": raised.value})
+        log_loop_exception(loop, {"message": "from this program", "exception": raised.value})
         frames = raised.tb
         while not frames.tb_frame.f_code.co_filename.startswith("uvloop/"):
             frames = frames.tb_next
-        _log_loop_exception(loop, {"message": "from TLS", "exception": raised.value.with_traceback(frames)})
+        log_loop_exception(loop, {"message": "from TLS", "exception": raised.value.with_traceback(frames)})
 
-    with caplog.at_level("INFO", "egressgate.node.runner"):
+    with caplog.at_level("INFO", "egressgate.node.logs"):
         uvloop.run(write_after_close())
     levels = {record.getMessage(): record.levelname for record in caplog.records}
     assert (levels["from this program"], levels["from TLS"]) == ("ERROR", "INFO")

@@ -51,7 +51,7 @@ def test_waiting_uploads_are_not_read_get_heartbeats_and_let_a_small_request_pas
                 return asyncio.create_task(http.send_request(url, UPLOAD, WAIT_TIMEOUT_SECONDS))
 
             uploads = [start_upload()]
-            await wait_until(lambda: server.tasks)
+            await wait_until(lambda: server.scheduler.tasks)
             uploads += [start_upload() for _ in range(8)]
             await wait_until(lambda: sum(each._deferred is not None for each in server.uploads.waiting) == 8)
             assert server.buffered_bytes < 1.5 * len(UPLOAD.body)
