@@ -75,6 +75,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [witness-quorum](witness-quorum.md): Three of four witnesses
 - [delivery-as-mirroring](delivery-as-mirroring.md): Delivery is replication of the log
 - [leaderless-shard](leaderless-shard.md): Shards without a leader
+- [address-failover](address-failover.md): A reply that is not the node's own counts against its address
+- [slow-witnesses](slow-witnesses.md): A slow answer must outlive the request that asked for it
 - [hedged-requests](hedged-requests.md): The client side of a leaderless shard, and real networks
 - [routing](routing.md): Routing around broken paths, instead of electing
 - [one-call-schedule](one-call-schedule.md): One schedule for every call

@@ -76,7 +76,11 @@ class Session:
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)
         return WitnessReader(
-            self.outbound_http or self.http, urls, self.witness_timeout_seconds, history.former_witness_urls
+            self.outbound_http or self.http,
+            urls,
+            self.witness_timeout_seconds,
+            history.former_witness_urls,
+            max_timeout_seconds=self.shard_timeout_seconds,
         )
 
     def limit_duration(self, operation: str) -> contextlib.AbstractAsyncContextManager[None]:

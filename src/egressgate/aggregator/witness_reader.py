@@ -26,7 +26,7 @@ from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.call_history import CallHistory, Candidate
-from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.throttling import ServerBusyError
@@ -63,17 +63,24 @@ class WitnessVerdict(NamedTuple):
 class WitnessReader:
     """Lasts for one operation, in which a witness that failed once is not asked again.
 
-    A busy witness fails only once it has been busy for `timeout_seconds`.
+    A busy witness fails only once it has been busy for `timeout_seconds`. A slow one that is alive gets
+    `max_timeout_seconds` for each request, while a verdict is inconclusive without its reply.
     """
 
     def __init__(
-        self, http: HttpClient, urls: Collection[str], timeout_seconds: float, former_urls: Iterable[str] = ()
+        self,
+        http: HttpClient,
+        urls: Collection[str],
+        timeout_seconds: float,
+        former_urls: Iterable[str] = (),
+        max_timeout_seconds: float = 0.0,
     ) -> None:
         """`former_urls` are asked too. They may be stopped for good, so no verdict is pending on them."""
         self.newest_rosters: dict[str, Roster] = {}  # By `Enrolment.origin`, from the proofs of longer logs.
         self._current_urls = set(urls)
         self._http = http
         self._timeout_seconds = timeout_seconds
+        self._max_timeout_seconds = max(timeout_seconds, max_timeout_seconds)
         self._semaphores = {
             url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in (*urls, *former_urls)
         }
@@ -130,23 +137,26 @@ class WitnessReader:
     async def _ask_group(self, urls: Sequence[str], sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
         proven: list[dict[str, LogPosition]] = [{} for _ in sites]
         differing: list[set[str]] = [set() for _ in sites]
+        loop = asyncio.get_running_loop()
+        straggler_deadline = loop.time() + self._timeout_seconds
+
+        def is_enough(answers: Answers[str, None]) -> bool:
+            silent_count = len(urls) - len(answers.replies)
+            return not silent_count or (
+                (silent_count == 1 or loop.time() >= straggler_deadline)
+                and all(_is_conclusive(site.roster, answers.replies) for site in sites)
+            )
+
         answers = await run_call(
             CallHistory(random.Random(0)),
             [Candidate(url) for url in urls],
             lambda attempt: self._collect_positions(attempt, sites, proven, differing),
             self._timeout_seconds,
             needed_count=len(urls) - 1,
-            is_enough=lambda answers: (
-                len(answers.replies) == len(urls)
-                or (
-                    len(answers.replies) == len(urls) - 1
-                    and all(_is_conclusive(site.roster, answers.replies) for site in sites)
-                )
-            ),
+            is_enough=is_enough,
             fan_out="all",
             fails_fast=True,
-            max_timeout_seconds=self._timeout_seconds
-            * (1 + len(sites)),  # An attempt has this many requests.
+            max_timeout_seconds=self._max_timeout_seconds * (1 + len(sites)),  # The requests of an attempt.
             straggler_seconds=STRAGGLER_SECONDS,
         )
         self._failed_urls.update(
@@ -209,11 +219,11 @@ class WitnessReader:
         async with self._limit_requests(url):
             try:
                 return await call_endpoint(
-                    http, url, FIND_DIFFERING_LOGS, LogRoots(logs=heads), self._timeout_seconds
+                    http, url, FIND_DIFFERING_LOGS, LogRoots(logs=heads), self._max_timeout_seconds
                 )
             except NotFoundError:  # A witness of 0.5.0 compares sizes only, so any tree of it may differ.
                 sizes = LogSizes(logs=[LogSize(each.origin, each.size) for each in heads])
-                reply = await call_endpoint(http, url, FIND_LONGER_LOGS, sizes, self._timeout_seconds)
+                reply = await call_endpoint(http, url, FIND_LONGER_LOGS, sizes, self._max_timeout_seconds)
         return DifferingLogs(indexes=reply.indexes, other_indexes=list(range(len(sites))))
 
     @contextlib.asynccontextmanager
@@ -257,7 +267,7 @@ class WitnessReader:
 
     async def _fetch_checkpoints(self, http: HttpClient, url: str, origin: str) -> KnownCheckpoints:
         query = LogQuery(origin=origin)
-        return await call_endpoint(http, url, READ_KNOWN_CHECKPOINTS, query, self._timeout_seconds)
+        return await call_endpoint(http, url, READ_KNOWN_CHECKPOINTS, query, self._max_timeout_seconds)
 
 
 def judge_replies(site: MirroredSite, positions: Mapping[str, LogPosition]) -> WitnessVerdict:

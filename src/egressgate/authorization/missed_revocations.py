@@ -21,7 +21,7 @@ from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.group_client import ShardClient
-from egressgate.transport.timing import MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 # With "lost", the witnesses have answered, but too few of them know the log.
 # With "partial", those that hold the log are too few to decide, and none of them shows a revocation.
@@ -37,6 +37,7 @@ class MissedRevocations:
         self._history = CallHistory(environment.random)
         # By origin and key, which a confirmed roster has listed: the status, and its expiry in loop time.
         self._statuses: dict[tuple[str, VerifierKey], tuple[_Status, float]] = {}
+        self._slow_queries: dict[tuple[str, VerifierKey], asyncio.Task[None]] = {}  # With the same keys.
 
     async def check_reader(
         self,
@@ -81,10 +82,16 @@ class MissedRevocations:
                 status = "current"
             is_urgent = fails_closed or status == "revoked" or (needs_answer and status != "partial")
             lifetime_seconds = MIN_PAUSE_SECONDS if is_urgent else MAX_PAUSE_SECONDS
-            self._statuses[key] = (
-                status,
-                loop.time() + (current_seconds if status == "current" else lifetime_seconds),
-            )
+            if status == "unknown" and loop.time() < self._statuses.get(key, (status, -math.inf))[1]:
+                status, _ = self._statuses[key]  # A concurrent query has ended first.
+            else:
+                self._statuses[key] = (
+                    status,
+                    loop.time() + (current_seconds if status == "current" else lifetime_seconds),
+                )
+            if status == "unknown" and is_urgent and key not in self._slow_queries:
+                query = self._query_slow_witnesses(chain, signer, repeats_check, current_seconds)
+                self._slow_queries[key] = asyncio.create_task(query)
         if status == "revoked":
             raise AuthorizationError(
                 f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
@@ -96,6 +103,22 @@ class MissedRevocations:
                 f"not answered it since its start; {advice}"
             )
 
+    async def _query_slow_witnesses(
+        self, chain: RosterChain, signer: VerifierKey, follows_supersession: bool, current_seconds: float
+    ) -> None:
+        """Wait longer than a request can, so that a retry of the request finds the answer."""
+        loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
+        try:
+            with contextlib.suppress(EgressGateError):
+                status = await self._fetch_status(
+                    chain, signer, MAX_CALL_SECONDS, follows_supersession=follows_supersession
+                )
+                if status in ("current", "revoked") and self._statuses[key][0] == "unknown":
+                    lifetime_seconds = current_seconds if status == "current" else MIN_PAUSE_SECONDS
+                    self._statuses[key] = status, loop.time() + lifetime_seconds
+        finally:
+            del self._slow_queries[key]
+
     async def _is_closed(self, chain: RosterChain) -> bool:
         """A closed site may have no gate, and then no witness ever learns its log again."""
         if chain.roster.mirror is not None:
@@ -106,7 +129,12 @@ class MissedRevocations:
         return False
 
     async def _fetch_status(
-        self, chain: RosterChain, signer: VerifierKey, *, follows_supersession: bool = False
+        self,
+        chain: RosterChain,
+        signer: VerifierKey,
+        timeout_seconds: float = _TIMEOUT_SECONDS,
+        *,
+        follows_supersession: bool = False,
     ) -> _Status:
         """Replaced witnesses miss later revocations, so it also asks those that their chain names."""
         witnesses, later_chains = _list_queried_witnesses(chain), [chain]
@@ -140,7 +168,7 @@ class MissedRevocations:
             self._history,
             [Candidate(each) for each in witnesses],
             ask_witness,
-            _TIMEOUT_SECONDS,
+            timeout_seconds,
             is_enough=lambda answers: (
                 len(answers.replies) == len(witnesses) or decide_status(answers) in ("current", "revoked")
             ),
@@ -153,7 +181,7 @@ class MissedRevocations:
             status in _UNDECIDED_STATUSES and not _can_decide(chain, witnesses)
         )
         if is_followed and next_witnesses and next_witnesses != witnesses:
-            next_status = await self._fetch_status(newest, signer)
+            next_status = await self._fetch_status(newest, signer, timeout_seconds)
             if next_status == "revoked" or _can_decide(newest, next_witnesses):
                 return next_status
         return status

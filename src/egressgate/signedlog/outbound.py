@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, Protocol, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api import shard, witness
 from egressgate.api.erasure import ADD_ERASURE_PROOF, ErasureProof
@@ -127,15 +128,20 @@ class _JournalledClient:
             signed_tree=parse_add_checkpoint(body).note if is_checkpoint else None,
             **self._description,
         )
-        self._journal.record_request(record)
-        await asyncio.sleep(0)  # The requests of one round then share one sync.
-        await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
+        await self._record_request(record)
+        request = replace(request, record_repeat=functools.partial(self._record_request, record))
         exchange = self._environment.http.send_request(base_url, request, timeout_seconds)
         response = await self._awaited_servers.track_request(base_url, request.path, exchange)
         time_seconds = int(self._environment.get_time_seconds())
         if record.chunk_digests and _is_file_complete(response) and _confirms_time(response, time_seconds):
             self._journal.record_completion(record, time_seconds)
         return response
+
+    async def _record_request(self, record: SendRecord) -> None:
+        time_seconds = int(self._environment.get_time_seconds())
+        self._journal.record_request(replace(record, sequence=self._journal.next_sequence, time=time_seconds))
+        await asyncio.sleep(0)  # The requests of one round then share one sync.
+        await self._journal.sync_records()  # A power loss would remove an unsynced record without a trace.
 
 
 def _confirms_time(response: Response, time_seconds: int) -> bool:

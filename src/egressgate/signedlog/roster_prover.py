@@ -18,7 +18,7 @@ from egressgate.api.roster_proof import (
 )
 from egressgate.api.witness import LogReport
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, Witness
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, Roster, Witness
 from egressgate.signedlog.outbound import WitnessAttempt, get_mirror
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
@@ -39,10 +39,25 @@ def _finish_requests(coroutine: Coroutine[Any, Any, None]) -> None:
 async def prove_roster(
     replica: LogReplica[Any], get_publisher: Callable[[], Publisher[Any]], challenge: bytes
 ) -> RosterProof:
-    publisher, chain = get_publisher(), replica.store.state.chain
+    proof, is_time_confirmed = await _collect_proof(replica, publisher := get_publisher(), challenge)
+    if is_time_confirmed:
+        return proof
+    # Totals are now admitted only after a round of cosignatures. The proof waits for it, because a slow round
+    # would outlast the request with the totals, and the proof of each retry would discard its result.
+    publisher.clock.discard_time()
+    await publisher.confirm_time()
+    proof, _ = await _collect_proof(replica, get_publisher(), challenge)  # The first reports are old by now.
+    return proof
+
+
+async def _collect_proof(
+    replica: LogReplica[Any], publisher: Publisher[Any], challenge: bytes
+) -> tuple[RosterProof, bool]:
+    """Return the proof, and whether its reports confirm the estimated time."""
+    chain = replica.store.state.chain
     salt = replica.environment.random.randbytes(NONCE_SIZE_BYTES)
     nonce, reports = derive_nonce(challenge, salt), dict[str, SignedReport]()
-    confirming_keys: list[VerifierKey] = []  # Of the witnesses that confirm the estimated time.
+    confirming_keys: list[str] = []  # Of the witnesses that confirm the estimated time.
 
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if not witness.is_standard:
@@ -51,9 +66,8 @@ async def prove_roster(
                 publisher.start_round()  # It gives the witness the chain, or halts the log.
                 raise UnavailableError("it does not hold this log's roster")
             reports[witness.key] = signed
-            key = parse_verifier_key(witness.key)
-            if _confirms_time(report, key, publisher.clock.estimate_time()):
-                confirming_keys.append(key)
+            if _confirms_time(report, parse_verifier_key(witness.key), publisher.clock.estimate_time()):
+                confirming_keys.append(witness.key)
 
     def has_quorum() -> bool:
         return has_confirming_quorum(chain.roster, reports)
@@ -77,9 +91,15 @@ async def prove_roster(
         except UnavailableError:
             if needs_shard_report(chain.roster, reports):  # The slower witnesses have not replied meanwhile.
                 raise
-    if not chain.roster.has_witness_quorum(confirming_keys):
-        publisher.clock.discard_time()  # The totals are then admitted only after a round of cosignatures.
-    return RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)
+    proof = RosterProof(roster_notes=chain.notes, salt=salt, reports=reports)
+    return proof, _is_confirming_set(chain.roster, confirming_keys)
+
+
+def _is_confirming_set(roster: Roster, keys: list[str]) -> bool:
+    """A standard witness sends no report. It counts without one, if no quorum can form without `keys`."""
+    return roster.has_witness_quorum(list(map(parse_verifier_key, keys))) or (
+        has_confirming_quorum(roster, keys) and not needs_shard_report(roster, keys)
+    )
 
 
 def _confirms_time(report: LogReport, key: VerifierKey, estimated_seconds: int | None) -> bool:

@@ -2,11 +2,13 @@
 
 import asyncio
 import math
+from collections.abc import Collection
 
 from egressgate.errors import UnavailableError
 from egressgate.transport.http_connection import ClientConnection
 from egressgate.transport.http_connector import Connector, Handshake, Route
 from egressgate.transport.interfaces import RequestMonitor
+from egressgate.transport.resolver import SocketAddress
 from egressgate.transport.sockets import read_transfer_state
 from egressgate.transport.timing import HANDSHAKE_TIMEOUT_SECONDS
 from egressgate.transport.tls import is_distrusted
@@ -24,9 +26,13 @@ class ConnectionPool:
         self._handshakes: set[Handshake] = set()
         self._unclaimed_handshakes: set[Handshake] = set()  # Earlier spare ones. Each becomes idle too.
 
-    def take_idle_connection(self) -> ClientConnection | None:
-        while self._idle_connections:
-            connection = self._idle_connections.pop()
+    def take_idle_connection(
+        self, avoided_addresses: Collection[SocketAddress] = ()
+    ) -> ClientConnection | None:
+        for index in reversed(range(len(self._idle_connections))):
+            if self._idle_connections[index].address in avoided_addresses:
+                continue
+            connection = self._idle_connections.pop(index)
             if is_distrusted(connection.transport):
                 connection.transport.abort()
             elif not connection.transport.is_closing():
@@ -34,16 +40,23 @@ class ConnectionPool:
         return None
 
     async def open_connection(
-        self, deadline: float, monitor: RequestMonitor, *, is_repeat: bool
+        self,
+        deadline: float,
+        monitor: RequestMonitor,
+        *,
+        is_repeat: bool,
+        avoided_addresses: Collection[SocketAddress] = (),
     ) -> ClientConnection:
         """Open a connection, or continue the handshake of an earlier request.
 
         Otherwise the requests to an overloaded server would each add a handshake, and finish none.
+        `avoided_addresses` are tried last.
         """
         for connection in self.connections if is_repeat else ():
             if connection.get_wait_start_time() < math.inf:
                 connection.demote_address()
-        handshake = self._take_spare_handshake(is_repeat) or self._start_handshake()
+        spare_handshake = None if avoided_addresses else self._take_spare_handshake(is_repeat)
+        handshake = spare_handshake or self._start_handshake(avoided_addresses)
         monitor.read_progress = handshake.read_progress
         if self.route.silence_start_time < math.inf:
             monitor.wake_caller()
@@ -75,9 +88,11 @@ class ConnectionPool:
                 self._remove_connection(connection)
                 self._open_spare_connections(1)
 
-    def close_idle_connections(self) -> None:
-        while self._idle_connections:
-            self._idle_connections.pop().transport.abort()
+    def close_idle_connections(self, address: SocketAddress | None = None) -> None:
+        """Close those to `address`, or by default all."""
+        for connection in [each for each in self._idle_connections if address in (None, each.address)]:
+            self._idle_connections.remove(connection)
+            connection.transport.abort()
 
     def close_connections(self) -> None:
         for handshake in filter(None, (self.spare_handshake, *self._unclaimed_handshakes)):
@@ -110,12 +125,13 @@ class ConnectionPool:
                 self._unclaimed_handshakes.add(self.spare_handshake)
             self.spare_handshake = self._start_handshake()
 
-    def _start_handshake(self) -> Handshake:
+    def _start_handshake(self, avoided_addresses: Collection[SocketAddress] = ()) -> Handshake:
         if len(self.connections) + len(self._handshakes) >= MAX_CONNECTIONS_PER_SERVER:
             raise UnavailableError(
                 f"{MAX_CONNECTIONS_PER_SERVER} requests to {self.route.authority} are in progress"
             )
-        self._handshakes.add(handshake := Handshake(self._connector, self.route, self._end_lost_handshakes))
+        handshake = Handshake(self._connector, self.route, self._end_lost_handshakes, avoided_addresses)
+        self._handshakes.add(handshake)
         handshake.task.add_done_callback(lambda _: self._finish_handshake(handshake))
         return handshake
 

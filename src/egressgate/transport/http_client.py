@@ -1,4 +1,4 @@
-"""The HTTP/1.1 client. Each call sends at most one request, because the gate journals what it sends.
+"""The HTTP/1.1 client. It repeats a request only as `address_failover` does, which the gate journals.
 
 A request holds only the caller's headers, `host`, `content-length` and the constants of `heartbeats`.
 Nothing is taken from the process environment, and there are no redirects or cookies.
@@ -13,9 +13,11 @@ from functools import partial
 
 from egressgate.errors import AuthorizationError, InputError, ServerCertificateError, UnavailableError
 from egressgate.transport import heartbeats
+from egressgate.transport.address_failover import AddressFailover
 from egressgate.transport.awaited_servers import current_trackers
 from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.connection_pool import ConnectionPool
+from egressgate.transport.http_connection import ClientConnection
 from egressgate.transport.http_connector import Connector, parse_route
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Request, RequestMonitor, Response, StaleConnectionError
@@ -41,15 +43,20 @@ class PooledHttpClient:
         self._pools: dict[str, ConnectionPool] = {}  # By base URL.
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        exchange: Awaitable[Response] = self._exchange_messages(base_url, request, timeout_seconds)
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        failover = AddressFailover(self._get_pool(base_url), request, deadline)
+        exchange: Awaitable[Response] = failover.send_request(
+            partial(self._exchange_messages, base_url, timeout_seconds)
+        )
         for tracker in current_trackers.get():
             exchange = tracker.track_request(base_url, request.path, exchange)
         return await exchange
 
-    async def _exchange_messages(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        loop = asyncio.get_running_loop()
-        now, pool = loop.time(), self._get_pool(base_url)
-        deadline, route = now + timeout_seconds, pool.route
+    async def _exchange_messages(
+        self, base_url: str, timeout_seconds: float, failover: AddressFailover
+    ) -> tuple[ClientConnection, Response]:
+        loop, pool, request = asyncio.get_running_loop(), failover.pool, failover.request
+        now, deadline, route = loop.time(), failover.deadline, pool.route
         headers = {"host": route.authority, **request.headers}
         if request.body or request.method != "GET":
             headers["content-length"] = str(len(request.body))
@@ -61,11 +68,15 @@ class PooledHttpClient:
         monitor = request.monitor or RequestMonitor()
         if request.needs_new_connection:
             pool.close_idle_connections()
-        connection = idle_connection = pool.take_idle_connection()
+        connection = idle_connection = pool.take_idle_connection(failover.used_connections)
         try:
             connection = connection or await pool.open_connection(
-                deadline, monitor, is_repeat=request.needs_new_connection
+                deadline,
+                monitor,
+                is_repeat=request.needs_new_connection,
+                avoided_addresses=failover.used_connections,
             )
+            failover.claim_connection(connection)
             if request.check_server is not None and not connection.transport.is_closing():
                 connection.check_server(request.check_server)
             # `wake_caller` is read late, so that an idle connection does not keep its last request.
@@ -106,7 +117,7 @@ class PooledHttpClient:
             # The repeat has overtaken its original. A firewall forgets all of its connections at once.
             for each in self._pools.values():
                 each.replace_idle_connections(stall_time, max(loop.time() - now, MIN_OVERDUE_SECONDS / 2))
-        return response
+        return connection, response
 
     def open_connection(self, base_url: str, request_count: int = 1) -> None:
         """Prepare a connection for each concurrent request that will follow, which reports any failure."""

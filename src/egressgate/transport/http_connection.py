@@ -10,17 +10,16 @@ from httptools import HttpResponseParser
 from egressgate.errors import EgressGateError, FormatError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport import heartbeats
-from egressgate.transport.error_body import JSON_CONTENT_TYPE
 from egressgate.transport.http_message import MessageReader
 from egressgate.transport.interfaces import CheckServer, PeerIdentity, RequestProgress, Response
 from egressgate.transport.loss_detector import LossDetector
+from egressgate.transport.resolver import SocketAddress
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import discard_unsent_data, enable_pacing, read_transfer_state
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from egressgate.transport.tls import get_peer_identity
 
 MAX_REPLY_BYTES = 128 << 20
-_GATEWAY_ERROR_STATUSES = (502, 503, 504)
 
 
 class ClientConnection(MessageReader[HttpResponseParser]):
@@ -34,8 +33,10 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         self.on_idle: Callable[[ClientConnection], None] = lambda _: None
         self.on_close: Callable[[ClientConnection], None] = lambda _: None
         self.on_heartbeat: Callable[[], None] = lambda: None  # Set for each exchange.
-        # Makes new connections prefer the host's other addresses, and returns whether it has any.
-        self.demote_address: Callable[[], bool] = lambda: False
+        # Set by its handshake, if the host has several addresses. Later handshakes avoid a demoted one.
+        self.address: SocketAddress | None = None
+        self.address_count = 1
+        self.demote_address: Callable[[], None] = lambda: None
         self._exchange: tuple[asyncio.Future[Response], asyncio.TimerHandle] | None = None
         self._response_headers: dict[str, str] | None = None
         self._is_deferred = self._expects_heartbeats = False
@@ -133,9 +134,6 @@ class ClientConnection(MessageReader[HttpResponseParser]):
                 self.handle_error(error)
                 return
         is_closing = response.headers.get("connection") == "close" or self.transport.is_closing()
-        # A load balancer's own error shows that it cannot reach the node. Another one may.
-        if status in _GATEWAY_ERROR_STATUSES and response.headers.get("content-type") != JSON_CONTENT_TYPE:
-            is_closing |= self.demote_address()
         if self.parser.should_keep_alive() and not is_closing:
             self.on_idle(self)
         else:

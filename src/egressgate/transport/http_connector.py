@@ -5,7 +5,8 @@ import base64
 import encodings.idna  # noqa: F401 - the first request of a process would otherwise wait for this import
 import math
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from urllib.parse import quote, unquote_to_bytes, urlsplit
@@ -71,7 +72,14 @@ class Connector:
 class Handshake:
     """A connection that is being opened. Its `task` can outlive the request that needed it."""
 
-    def __init__(self, connector: Connector, route: Route, on_connect: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        connector: Connector,
+        route: Route,
+        on_connect: Callable[[], None],
+        avoided_addresses: Collection[SocketAddress] = (),
+    ) -> None:
+        self._avoided_addresses = frozenset(avoided_addresses)
         self._on_connect = on_connect
         self._connector = connector
         self._route = route
@@ -110,12 +118,21 @@ class Handshake:
     async def _open_connection(self) -> ClientConnection:
         async with self._timeout:
             addresses = await self._connector.resolver.resolve_host(self._next_hop.host, self._next_hop.port)
+            addresses.sort(key=self._avoided_addresses.__contains__)
             self._detector = detector = LossDetector(await self._connect_socket(addresses))
             self._on_connect()
             if len(addresses) == 1:
-                connection = await self._run_handshake(detector)
-            else:
-                connection = await self._race_handshakes(detector, addresses)
+                return await self._run_handshake(detector)
+            connection = await self._race_handshakes(detector, addresses)
+            connection.address_count = len(addresses)
+            return connection
+
+    async def _run_handshake(self, detector: LossDetector) -> ClientConnection:
+        enable_keepalive(detector.socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
+        if self._route.proxy_url is None:
+            connection = await self._connect_directly(detector)
+        else:
+            connection = await self._connect_through_proxy(detector, self._route.proxy_url)
         connection.detector.stop_probes()
         if is_distrusted(connection.transport):
             connection.transport.abort()
@@ -123,45 +140,43 @@ class Handshake:
             self._check_server_role(connection)
         return connection
 
-    async def _run_handshake(self, detector: LossDetector) -> ClientConnection:
-        enable_keepalive(detector.socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
-        if self._route.proxy_url is None:
-            return await self._connect_directly(detector)
-        return await self._connect_through_proxy(detector, self._route.proxy_url)
-
     async def _race_handshakes(
         self, detector: LossDetector, addresses: list[SocketAddress]
     ) -> ClientConnection:
-        """Finish the handshake of `detector`. If it is overdue, the other `addresses` compete with it."""
-        try:
+        """Finish the handshake of `detector`. If it fails or is overdue, try the other `addresses` too."""
+        address = addresses[0]  # It is the likely peer of a socket that has been reset already.
+        with suppress(OSError):
             address = detector.socket.family, detector.socket.getpeername()
-        except OSError:  # It has been reset already.
-            return await self._run_handshake(detector)
         resolver, hop = self._connector.resolver, self._next_hop
         demote_address = partial(resolver.demote_address, hop.host, hop.port, address)
         other_addresses = [each for each in addresses if each != address]
 
-        async def connect_to_other_address() -> ClientConnection:
-            await asyncio.sleep(HANDSHAKE_ATTEMPT_DELAY_SECONDS)
-            return await self._race_handshakes(
-                LossDetector(await race_addresses(other_addresses)), other_addresses
-            )
+        async def connect_to_own_address() -> ClientConnection:
+            connection = await self._run_handshake(detector)
+            connection.address, connection.demote_address = address, demote_address
+            return connection
 
-        tasks = [own_task := self._loop.create_task(self._run_handshake(detector))]
-        tasks += [self._loop.create_task(connect_to_other_address())] if other_addresses else []
+        async def connect_to_other_address() -> ClientConnection:
+            if not own_task.done():
+                other_detector = LossDetector(await race_addresses(other_addresses))
+            else:  # The progress is now that of the next address.
+                self._detector, self._sockets = None, []
+                self._detector = other_detector = LossDetector(await self._connect_socket(other_addresses))
+            return await self._race_handshakes(other_detector, other_addresses)
+
+        tasks = [own_task := self._loop.create_task(connect_to_own_address())]
         connection = None
         try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            if not own_task.done() and tasks[-1].exception() is None:
-                connection = tasks[-1].result()
+            await asyncio.wait(tasks, timeout=HANDSHAKE_ATTEMPT_DELAY_SECONDS)
+            if 0 < len(other_addresses) < len(addresses) and (not own_task.done() or own_task.exception()):
+                tasks.append(self._loop.create_task(connect_to_other_address()))
+            for outcome in asyncio.as_completed(tasks):
+                with suppress(OSError, AuthorizationError):
+                    connection = await outcome
+                    break
+            if connection is None or connection.address != address:
                 demote_address()
-            else:
-                connection = await own_task
-                connection.demote_address = demote_address
-            return connection
-        except OSError:
-            demote_address()
-            raise
+            return connection or own_task.result()
         finally:
             for task in tasks:
                 if not (task.cancel() or task.cancelled() or task.exception() or task.result() is connection):

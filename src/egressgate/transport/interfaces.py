@@ -121,6 +121,10 @@ class Request(msgspec.Struct, frozen=True):
     check_server: CheckServer | None = None
     needs_new_connection: bool = False  # Set by a client that suspects its idle connections to be dead.
     monitor: RequestMonitor | None = None
+    # Set by a client that signs the request. It returns whether the server signed a response.
+    has_valid_signature: "Callable[[Response], bool] | None" = None
+    # Set by a client that journals the request. It runs before each repeat at another address of the host.
+    record_repeat: Callable[[], Awaitable[None]] | None = None
     # Set by a server, if the client reads heartbeats. A call promises the reply, or another call, within the
     # given number of seconds. The client sends no hedge until then.
     send_heartbeat: Callable[[float], None] | None = None
@@ -138,7 +142,7 @@ class Response(msgspec.Struct, frozen=True):
 
 class HttpClient(Protocol):
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        """Send one request, with no retry or redirect.
+        """Send one request, with no redirect, and at most once to each address of the host.
 
         Raises `UnavailableError` on a connection failure or timeout, and `AuthorizationError` when either
         side rejects the other's certificate. It must apply `request.check_server`.

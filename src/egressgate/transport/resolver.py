@@ -38,14 +38,12 @@ class Resolver:
             each for each in failed_addresses if each in addresses
         ]
 
-    def demote_address(self, host: str, port: int, address: SocketAddress) -> bool:
-        """Make `address` the last of `host` in later results. Return whether `host` has another."""
-        addresses = self._last_addresses.get(key := (host, port), [])
-        if not (other_addresses := [each for each in addresses if each != address]):
-            return False
-        earlier_failures = [each for each in self._failed_addresses.get(key, []) if each in other_addresses]
+    def demote_address(self, host: str, port: int, address: SocketAddress) -> None:
+        """Make `address` the last of `host` in later results."""
+        key = host, port
+        addresses, failures = self._last_addresses.get(key, []), self._failed_addresses.get(key, [])
+        earlier_failures = [each for each in failures if each != address and each in addresses]
         self._failed_addresses[key] = [*earlier_failures, address]
-        return True
 
     def _start_lookup(self, key: tuple[str, int]) -> _Lookup:
         loop = asyncio.get_running_loop()

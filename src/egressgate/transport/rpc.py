@@ -11,11 +11,9 @@ from functools import cached_property
 from typing import Generic, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from egressgate.errors import (
-    FormatError,
-    InputError,
-)
+from egressgate.errors import FormatError, InputError, UnreachableError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.content_coding import deflate_request
 from egressgate.transport.error_body import decode_error
@@ -65,6 +63,28 @@ def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Me
         ) from None
 
 
+@dataclass(slots=True)
+class _ReplyVerifier:
+    """Verifies a response once, although the HTTP client and then its caller ask."""
+
+    request_digest: bytes
+    credentials: Credentials
+    verified_response: Response | None = None
+
+    def has_valid_signature(self, response: Response) -> bool:
+        try:
+            verify_reply(response, self.request_digest, self.credentials)
+        except UnreachableError:
+            return False
+        self.verified_response = response
+        return True
+
+    def verify_response(self, response: Response) -> None:
+        verified_response, self.verified_response = self.verified_response, None
+        if response is not verified_response:
+            verify_reply(response, self.request_digest, self.credentials)
+
+
 class Call(Generic[Reply]):
     """One request, encoded and signed once however many times it is sent."""
 
@@ -81,7 +101,7 @@ class Call(Generic[Reply]):
         self.requested_chunk_bytes: int = chunk_count * CHUNK_SIZE_BYTES
         self._reply_type = endpoint.reply_type
         self._credentials = credentials
-        self._digest = b""
+        self._verifier: _ReplyVerifier | None = None
         self._sign_request()
 
     @cached_property
@@ -96,20 +116,27 @@ class Call(Generic[Reply]):
 
     def _sign_request(self) -> None:
         if self._credentials is not None:
-            self.request, self._digest = sign_request(self.request, self._credentials)
+            request, digest = sign_request(self.request, self._credentials)
+            self._verifier = _ReplyVerifier(digest, self._credentials)
+            self.request = replace(request, has_valid_signature=self._verifier.has_valid_signature)
 
     def decode_reply(self, response: Response) -> Reply:
         self.verify_response(response)
         return self.decode_verified_reply(response)
 
     def verify_response(self, response: Response) -> None:
-        if self._credentials is not None:
-            verify_reply(response, self._digest, self._credentials)
+        if self._verifier is not None:
+            self._verifier.verify_response(response)
 
     def decode_verified_reply(self, response: Response) -> Reply:
         if response.status != 200:
             raise decode_error(response)
-        return decode_body(response.body, self._reply_type, is_json=False)
+        try:
+            return decode_body(response.body, self._reply_type, is_json=False)
+        except FormatError:
+            if response.headers.get("content-type", MSGPACK_CONTENT_TYPE) == MSGPACK_CONTENT_TYPE:
+                raise
+        raise UnreachableError("unexpected reply with HTTP status 200, such as a proxy's page")
 
 
 async def call_endpoint(

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.stop import STOP
 from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import UnavailableError
@@ -14,6 +14,8 @@ from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.policy import build_approval
 from tests.simulation.runtime.loop import wait_until
+from tests.support.slow_host import delay_requests
+from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_policy_version import create_releaser, release_window
 
@@ -135,3 +137,33 @@ async def test_confirmed_time_needs_no_further_round(site: SimulatedSite) -> Non
     site.sent_paths.clear()
     assert await release_window(site, create_releaser(site)) == ["delivered"] * 2
     assert sum(path.endswith("add-checkpoint") for path in site.sent_paths) == len(site.witnesses)
+
+
+@pytest.mark.parametrize(("standard_count", "round_count"), [(1, 1), (4, 2)])
+def test_release_leaves_beside_slow_standard_witnesses(standard_count: int, round_count: int) -> None:
+    """The time needs a round of its own only if the other witnesses cannot confirm it."""
+    delay_seconds = 7
+
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        witnesses = tuple(
+            replace(each, is_standard=index < standard_count, is_mandatory=index == 0)
+            for index, each in enumerate(site.keys.ledger.chain.roster.witnesses)
+        )
+        note = site.keys.sign_roster(witnesses=witnesses, witness_threshold=2)
+        for host in site.witnesses:
+            notes = (*site.keys.ledger.roster_notes, note)
+            await send_endorsed_chain(site.world.create_client("operator"), host.url, notes)
+        await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=note))
+        await asyncio.sleep(VOUCHER_LIFETIME_SECONDS)
+        delay_requests(site.witnesses[0], delay_seconds)
+        releaser, request = create_releaser(site), site.build_request()
+        report = await releaser.submit_totals(
+            await releaser.fetch_plan(),
+            request.totals,
+            request.window,
+            timeout_seconds=round_count * delay_seconds + 2,
+        )
+        assert [release.status for release in report.releases] == ["delivered"] * 2
+
+    run_scenario()

@@ -167,6 +167,23 @@ async def test_each_record_is_durable_before_its_request_is_sent(site: Simulated
 
 
 @simulate_site()
+async def test_repeat_at_another_address_is_journalled(site: SimulatedSite) -> None:
+    leader, requests = site.find_leader(), list[Request]()
+    site.world.network.request_observers.append(lambda _source, _target, request: requests.append(request))
+    await site.release_window()
+    delivery = next(request for request in requests if request.path == DELIVER.path)
+
+    def count_covered_sends() -> int:
+        digest = hashlib.sha256(inflate_body(delivery)).digest()
+        records = read_durable_records(leader.drive)
+        return sum(record.max_send_count for record in records if record.sha256 == digest)
+
+    assert count_covered_sends() == 1
+    await leader.process.create_task(delivery.record_repeat())
+    assert count_covered_sends() >= 2
+
+
+@simulate_site()
 async def test_journal_is_durable_before_an_auditor_reads_it(site: SimulatedSite) -> None:
     await site.release_window()
     for host in site.gates:

@@ -1,98 +1,272 @@
-"""A host name with two addresses, of which the first accepts connections but serves no request."""
+"""A host name with several addresses, as load balancers have, of which some do not lead to the server."""
 
 import asyncio
 import contextlib
+import dataclasses
+import random
 import socket
-from collections.abc import AsyncIterator
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
-from egressgate.errors import UnavailableError
-from egressgate.transport import resolver
+from egressgate.errors import NotFoundError, UnavailableError, UnreachableError
+from egressgate.tlog.keys import KeyType
+from egressgate.tlog.note import sign_text
+from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE
+from egressgate.transport import http_server, resolver
 from egressgate.transport.certificates import issue_tls_files
-from egressgate.transport.error_body import encode_error
-from egressgate.transport.group_client import ShardClient
-from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.error_body import JSON_CONTENT_TYPE, OverloadedError, encode_error
+from egressgate.transport.group_client import GroupClient, ShardClient
+from egressgate.transport.http_client import PooledHttpClient, create_internal_client
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.interfaces import PeerIdentity, Request, Response
+from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.rpc import Call, Endpoint, call_endpoint
+from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_server_context
+from tests.support.site_log import derive_key
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text
 
 HOST = "gate.example.test"
 URL = f"https://{HOST}"
+MESSAGE = Text("a")
+SIGNED_ECHO = Endpoint("/v1/signed-echo", Text, Text)
+KEY = derive_key("server", KeyType.ED25519)
+CREDENTIALS = Credentials(KEY, "server", KEY.verifier, random.Random(0))
+COSIGNATURE = Response(200, sign_text(b"text\n", KEY).encode())
+HTML_HEADERS = {"content-type": "text/html"}
+
+# What an address does: a constant response, or the name of a behaviour in `serve_addresses`.
+Behaviour = Response | str
+FAULTS: dict[str, Behaviour] = {
+    **{
+        str(code): Response(code, b"<html>", HTML_HEADERS)
+        for code in (200, 301, 403, 404, 413, 429, 500, 502, 522)
+    },
+    "503-json": Response(503, b'{"message":"no healthy upstream"}', {"content-type": JSON_CONTENT_TYPE}),
+    "503-retry-after": Response(503, headers={"retry-after": "600"}),
+    "another-node": encode_error(NotFoundError("no endpoint has this method and path")),
+    **{
+        name: name
+        for name in ("untrusted-certificate", "other-role", "close-in-handshake", "close", "not-http")
+    },
+}
+
+
+UNSERVED_FAULTS = ("no-handshake", *(name for name, behaviour in FAULTS.items() if behaviour == name))
+
+
+@dataclasses.dataclass
+class Addresses:
+    http: PooledHttpClient
+    behaviours: list[Behaviour]
+    request_counts: list[int]
+
+
+def create_router() -> Router:
+    async def echo_signed_text(message: Text, _signer: object) -> Text:
+        return message
+
+    async def add_checkpoint(_request: Request) -> Response:
+        return COSIGNATURE
+
+    router = Router()
+    router.add_endpoint(ECHO, echo_text, None)
+    router.add_signed(SIGNED_ECHO, echo_signed_text, "server", KEY)
+    router.add_raw("POST", "/add-checkpoint", add_checkpoint, None)
+    return router
 
 
 @contextlib.asynccontextmanager
-async def serve_two_addresses(
-    organisation: Organisation,
-    monkeypatch: pytest.MonkeyPatch,
-    first_response: Response | None,
-    has_tls: bool,
-) -> AsyncIterator[list[Request]]:
-    """Yield the requests at the first address. Without `first_response` it never replies."""
+async def serve_addresses(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch, *behaviours: Behaviour
+) -> AsyncIterator[Addresses]:
+    """Each address is a port of its own."""
+    router, ports = create_router(), list[int]()
 
-    async def answer_request(request: Request) -> Response:
-        requests.append(request)
-        return first_response or await asyncio.Future()
+    def create_context(behaviour: Behaviour, index: int) -> ssl.SSLContext:
+        is_trusted = behaviour != "untrusted-certificate"
+        issuer = organisation if is_trusted else Organisation(organisation.directory / "other")
+        identity = PeerIdentity("witness" if behaviour == "other-role" else "gate", "gate")
+        tls = issue_tls_files(issuer.authority, organisation.directory / f"gate-{index}", identity, [HOST])
+        return create_server_context(tls, require_client_certificate=False)
+
+    async def start_server(index: int) -> int:
+        async def answer_request(request: Request) -> Response:
+            addresses.request_counts[index] += 1
+            if isinstance(behaviour := addresses.behaviours[index], Response):
+                return behaviour
+            if behaviour == "no-reply":
+                await asyncio.Future()
+            response = await router.handle_request(request)
+            return replace(response, body=response.body + b" ") if behaviour == "altered-body" else response
+
+        async def break_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(writer):
+                await reader.read(1)
+                writer.write(b"garbage\r\n\r\n" if behaviour == "not-http" else b"")
+
+        context = create_context(behaviour := behaviours[index], index)
+        if behaviour in ("no-handshake", "refused"):
+            listener = stack.enter_context(socket.socket())
+            listener.bind(("127.0.0.1", 0))
+            if behaviour == "no-handshake":
+                listener.listen()
+            return listener.getsockname()[1]
+        if behaviour in ("close-in-handshake", "close", "not-http"):
+            server_context = None if behaviour == "close-in-handshake" else context
+            server = await asyncio.start_server(break_connection, "127.0.0.1", 0, ssl=server_context)
+            stack.callback(server.close)
+            return server.sockets[0].getsockname()[1]
+        front_router = Router()
+        front_router.add_raw("POST", "/", answer_request, None)
+        return (await stack.enter_async_context(serve_http("127.0.0.1:0", front_router, context))).port
 
     def look_up_host(host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:
         if flags:
             raise socket.gaierror("not numeric")
-        return [(socket.AF_INET, ("127.0.0.1", each)) for each in (first_port, second.port)]
+        return [(socket.AF_INET, ("127.0.0.1", each)) for each in ports]
 
-    tls = issue_tls_files(
-        organisation.authority, organisation.directory / "gate", PeerIdentity("gate", "gate"), [HOST]
+    async with contextlib.AsyncExitStack() as stack:
+        monkeypatch.setitem(http_server._STATUS_LINES, 522, "HTTP/1.1 522 Connection Timed Out")
+        ports += [await start_server(index) for index in range(len(behaviours))]
+        monkeypatch.setattr(resolver, "look_up_host", look_up_host)
+        http = await stack.enter_async_context(create_internal_client(organisation.issue_client(), ["gate"]))
+        yield (addresses := Addresses(http, list(behaviours), [0] * len(behaviours)))
+
+
+async def send_checkpoint(http: HttpClient) -> Text | Response:
+    response = await http.send_request(
+        URL, Request("POST", "/add-checkpoint", b"old 0"), WAIT_TIMEOUT_SECONDS
     )
-    context, requests = create_server_context(tls, require_client_certificate=True), []
-    first_router, second_router = Router(), Router()
-    first_router.add_raw("POST", ECHO.path, answer_request, None, 1024)
-    second_router.add_endpoint(ECHO, echo_text, ["releaser"])
-    monkeypatch.setattr(resolver, "look_up_host", look_up_host)
-    async with (
-        serve_http("127.0.0.1:0", first_router, context) as first,
-        serve_http("127.0.0.1:0", second_router, context) as second,
-    ):
-        with socket.create_server(("127.0.0.1", 0)) as hung_listener:
-            first_port = first.port if has_tls else hung_listener.getsockname()[1]
-            yield requests
+    return MESSAGE if response.body == COSIGNATURE.body else response
+
+
+async def send_relayed_request(http: HttpClient) -> Text:
+    call = Call(SIGNED_ECHO, MESSAGE, CREDENTIALS)
+    request = Request("POST", call.request.path, call.request.body, call.request.headers)
+    return call.decode_reply(await http.send_request(URL, request, WAIT_TIMEOUT_SECONDS))
+
+
+# Each makes one attempt, except `leader`.
+CLIENTS: dict[str, Callable[[HttpClient], Awaitable[object]]] = {
+    "unsigned": lambda http: call_endpoint(http, URL, ECHO, MESSAGE, WAIT_TIMEOUT_SECONDS),
+    "signed": lambda http: call_endpoint(http, URL, SIGNED_ECHO, MESSAGE, WAIT_TIMEOUT_SECONDS, CREDENTIALS),
+    "shard": lambda http: ShardClient(http, [URL], CREDENTIALS, fails_fast=True).call(
+        SIGNED_ECHO, MESSAGE, WAIT_TIMEOUT_SECONDS
+    ),
+    "leader": lambda http: GroupClient(http, [URL]).call(ECHO, MESSAGE, WAIT_TIMEOUT_SECONDS),
+    "relayed": send_relayed_request,
+    "add-checkpoint": send_checkpoint,
+}
 
 
 @pytest.mark.parametrize(
-    ("first_response", "has_tls"),
-    [(None, False), (None, True), (Response(502), True), (Response(503), True)],
-    ids=["no-handshake", "no-reply", "502", "503"],
+    ("fault", "client"),
+    [
+        *((fault, client) for fault in FAULTS for client in CLIENTS),
+        *(("altered-body", client) for client in ("signed", "shard")),
+        *((fault, "shard") for fault in ("no-handshake", "no-reply")),
+    ],
 )
 def test_call_succeeds_at_the_second_address_and_later_connections_start_there(
-    organisation: Organisation,
-    monkeypatch: pytest.MonkeyPatch,
-    first_response: Response | None,
-    has_tls: bool,
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch, fault: str, client: str
 ) -> None:
-    async def run() -> None:
-        async with (
-            serve_two_addresses(organisation, monkeypatch, first_response, has_tls) as requests,
-            create_internal_client(organisation.issue_client(), ["gate"]) as http,
-        ):
-            assert await ShardClient(http, [URL]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
-            assert bool(requests) == has_tls
-            addresses = await http._connector.resolver.resolve_host(HOST, 443)
-            assert addresses == resolver.look_up_host(HOST, 443)[::-1]
+    async def run_calls() -> None:
+        async with serve_addresses(
+            organisation, monkeypatch, FAULTS.get(fault, fault), "healthy"
+        ) as addresses:
+            assert await CLIENTS[client](addresses.http) == MESSAGE
+            ranked_addresses = await addresses.http._connector.resolver.resolve_host(HOST, 443)
+            assert ranked_addresses == resolver.look_up_host(HOST, 443)[::-1]
+            assert await CLIENTS[client](addresses.http) == MESSAGE
+            assert addresses.request_counts[1] >= 2
+            assert (addresses.request_counts[0] > 0) == (fault not in UNSERVED_FAULTS)
 
-    uvloop.run(run())
+    uvloop.run(run_calls())
 
 
-def test_error_of_the_node_itself_changes_no_address(
+def test_single_request_leaves_a_silent_address(
     organisation: Organisation, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def run() -> None:
-        async with (
-            serve_two_addresses(organisation, monkeypatch, encode_error(UnavailableError("busy")), True),
-            create_internal_client(organisation.issue_client(), ["gate"]) as http,
-        ):
-            for _ in range(2):
-                response = await http.send_request(URL, Request("POST", ECHO.path), WAIT_TIMEOUT_SECONDS)
-                assert response.status == 503
+    async def run_call() -> None:
+        async with serve_addresses(organisation, monkeypatch, "no-reply", "healthy") as addresses:
+            assert await call_endpoint(addresses.http, URL, ECHO, MESSAGE, 6) == MESSAGE
 
-    uvloop.run(run())
+    uvloop.run(run_call())
+
+
+SIZE_CONFLICT = Response(409, b"7\n", {"content-type": SIZE_CONTENT_TYPE})
+NODE_ERROR = encode_error(UnavailableError("the log is loading"))
+
+
+@pytest.mark.parametrize(
+    ("behaviours", "expected_status", "expected_counts"),
+    [
+        ((NODE_ERROR, "healthy"), 503, [2, 0]),
+        ((encode_error(OverloadedError("the queue is full", 1)), "healthy"), 503, [2, 0]),
+        ((SIZE_CONFLICT, "healthy"), 409, [2, 0]),
+        ((FAULTS["502"], FAULTS["500"], "healthy"), 200, [1, 1, 2]),
+        ((FAULTS["502"], "untrusted-certificate", "healthy"), 200, [1, 0, 2]),
+        ((FAULTS["502"], FAULTS["502"]), 502, [2, 2]),
+        ((FAULTS["502"], FAULTS["404"]), 404, [2, 2]),
+        ((FAULTS["404"], FAULTS["502"]), 404, [2, 2]),
+        ((FAULTS["403"], FAULTS["another-node"]), 404, [2, 2]),
+        ((FAULTS["404"], "refused"), 404, [2, 0]),
+        ((FAULTS["404"], "untrusted-certificate"), 404, [2, 0]),
+    ],
+)
+def test_each_address_gets_one_recorded_request_until_the_server_replies(
+    organisation: Organisation,
+    monkeypatch: pytest.MonkeyPatch,
+    behaviours: tuple[Behaviour, ...],
+    expected_status: int,
+    expected_counts: list[int],
+) -> None:
+    async def send_requests() -> None:
+        async def record_request() -> None:
+            nonlocal recorded_count
+            assert sum(addresses.request_counts) <= recorded_count
+            recorded_count += 1
+
+        recorded_count, request = 0, Request("POST", "/add-checkpoint", record_repeat=record_request)
+        async with serve_addresses(organisation, monkeypatch, *behaviours) as addresses:
+            for _ in range(2):
+                await record_request()
+                response = await addresses.http.send_request(URL, request, WAIT_TIMEOUT_SECONDS)
+                assert response.status == expected_status
+            assert addresses.request_counts == expected_counts
+            assert sum(expected_counts) <= recorded_count
+
+    uvloop.run(send_requests())
+
+
+def test_server_that_is_down_behind_every_address_changes_no_order_and_keeps_the_connections(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def send_requests() -> None:
+        async with serve_addresses(organisation, monkeypatch, FAULTS["502"], "healthy") as addresses:
+            assert await CLIENTS["signed"](addresses.http) == MESSAGE
+            addresses.behaviours[1] = FAULTS["502"]
+            for _ in range(5):
+                with pytest.raises(UnreachableError, match="HTTP status 502"):
+                    await CLIENTS["signed"](addresses.http)
+            assert len(addresses.http._pools[URL].connections) == 2
+            ranked_addresses = await addresses.http._connector.resolver.resolve_host(HOST, 443)
+            assert ranked_addresses == resolver.look_up_host(HOST, 443)[::-1]
+
+    uvloop.run(send_requests())
+
+
+def test_page_with_status_200_is_an_outage_and_no_failed_verification(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def run_call() -> None:
+        async with serve_addresses(organisation, monkeypatch, FAULTS["200"]) as addresses:
+            with pytest.raises(UnreachableError, match="HTTP status 200"):
+                await CLIENTS["unsigned"](addresses.http)
+
+    uvloop.run(run_call())
