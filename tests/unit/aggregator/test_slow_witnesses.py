@@ -25,6 +25,7 @@ async def test_merge_waits_for_slow_witnesses(vendor: SimulatedVendor) -> None:
 @simulate_vendor(site_count=1)
 async def test_model_log_admits_an_auditor_once_slow_witnesses_have_answered(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
+    await vendor.witness_log(vendor.sites[0], len(vendor.witnesses))
     await merge_releases(vendor.session, "first")
     for host in (*vendor.witnesses, *vendor.shards[0]):
         delay_requests(host, DELAY_SECONDS)
