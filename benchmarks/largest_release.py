@@ -38,13 +38,13 @@ def measure_longest_delay(node: NodeStatus, is_finished: threading.Event) -> flo
     return longest_seconds
 
 
-def measure_release(cluster: Cluster, age_days: int) -> dict[str, object]:
+def measure_release(cluster: Cluster, age_days: int, value_count: int) -> dict[str, object]:
     window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=age_days)
     writer, generator = OutcomeWriter(cluster.directory / "outcomes", window), np.random.default_rng(age_days)
     rows = (
         {
             "contract_id": f"c{index}",
-            "update": {"weights": generator.random(MAX_PLAN_VALUE_COUNT, np.float32)},
+            "update": {"weights": generator.random(value_count, np.float32)},
         }
         for index in range(UNIT_COUNT)
     )
@@ -82,14 +82,15 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--encoding", choices=("int8", "int16", "int64"), default="int8")
+    parser.add_argument("--values", type=int, default=41_943_040, help=f"at most {MAX_PLAN_VALUE_COUNT}")
     parser.add_argument("--releases", type=int, default=3)
     arguments = parser.parse_args()
-    plan = build_plan(MAX_PLAN_VALUE_COUNT * VALUE_SIZE_BYTES, arguments.encoding)
+    plan = build_plan(arguments.values * VALUE_SIZE_BYTES, arguments.encoding)
     with tempfile.TemporaryDirectory(prefix="largest-release-") as directory:
         try:
             cluster = start_cluster(Path(directory), ClusterOptions(site_count=1, plan=plan))
             for age_days in range(arguments.releases):
-                print(json.dumps(measure_release(cluster, age_days)), flush=True)
+                print(json.dumps(measure_release(cluster, age_days, arguments.values)), flush=True)
         finally:
             Cluster(Path(directory)).stop_nodes()
 

@@ -23,7 +23,6 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.payload_file import PayloadFile, describe_payload
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.statement import parse_statement
@@ -178,16 +177,9 @@ class ScriptedSite:
 
     def _append_adapter(self) -> None:
         log = self._log
-        charge = (schedule := log.ledger.get_schedule()).charges[ADAPTER_QUERY_NAME]
-        entry = ReleaseEntry(
-            time=log.time_seconds,
-            window=START_DATE - datetime.timedelta(days=self._release_count // len(self._queries)),
-            query=ADAPTER_QUERY_NAME,
-            plan_sha256=schedule.plan_sha256,
-            rho=charge.rho,
-            grid_sigma=charge.grid_sigma,
-            base_version=None,
-        )
+        charge = log.ledger.get_schedule().charges[ADAPTER_QUERY_NAME]
+        window = START_DATE - datetime.timedelta(days=self._release_count // len(self._queries))
+        entry = log.build_release_entry(ADAPTER_QUERY_NAME, window)
         file = describe_payload(payload := create_payload(charge.payload_size_bytes))
         self._files[log.ledger.size] = file, payload
         log.append_leaf(entry.build_file_leaf(file))

@@ -13,7 +13,6 @@ import uvloop
 
 from benchmarks.scripted_site import Vendor
 from egressgate.cluster.control import Cluster, NodeStatus
-from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.node.disk import open_disk
@@ -68,16 +67,7 @@ def _build_site(
 
 
 def _append_file(log: SiteLogBuilder, query: str, window: datetime.date, directories: Sequence[Path]) -> None:
-    charge = (schedule := log.ledger.get_schedule()).charges[query]
-    entry = ReleaseEntry(
-        time=log.time_seconds,
-        window=window,
-        query=query,
-        plan_sha256=schedule.plan_sha256,
-        rho=charge.rho,
-        grid_sigma=charge.grid_sigma,
-        base_version=None,
-    )
+    charge, entry = log.ledger.get_schedule().charges[query], log.build_release_entry(query, window)
     file = describe_payload(payload := os.urandom(charge.payload_size_bytes))
     log.append_leaf(entry.build_file_leaf(file))
     for directory in directories:

@@ -50,7 +50,6 @@ from egressgate.api import shard, witness
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
 from egressgate.lineage.model_file import decode_model
@@ -147,18 +146,8 @@ async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: b
     )
     group, start, leaves = GroupClient(http, mirror.urls, credentials), 0, log.leaves
     for night in range(night_count):
-        entries = [
-            ReleaseEntry(
-                time=log.time_seconds,
-                window=START_DATE - datetime.timedelta(days=night),
-                query=name,
-                plan_sha256=schedule.plan_sha256,
-                rho=charge.rho,
-                grid_sigma=charge.grid_sigma,
-                base_version=None,
-            )
-            for name, charge in schedule.charges.items()
-        ]
+        window = START_DATE - datetime.timedelta(days=night)
+        entries = [log.build_release_entry(name, window) for name in schedule.charges]
         releases, files = [], {}
         for index, entry in enumerate(entries, log.ledger.size):
             if len(payload := payloads[entry.query][night]) > MAX_INLINE_PAYLOAD_BYTES:

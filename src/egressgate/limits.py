@@ -1,9 +1,10 @@
 """The size limits of payloads, and of the requests that carry them."""
 
-# In log format 3, a larger payload of a release is a file beside the log.
+# From log format 3 on, a larger payload of a release is a file beside the log.
 MAX_INLINE_PAYLOAD_BYTES = 16 * 2**10
-# Part of log format 3. The digests of the largest release, 1,024 chunks, fit one entry.
+# Part of the log format. The digests of the largest release, 1,280 chunks, fit one entry.
 CHUNK_SIZE_BYTES = 128 * 2**10
+MAX_PLAN_PAYLOAD_BYTES = 160 * 2**20  # Of one run of all queries.
 MAX_FILE_BYTES = 512 * 2**20
 MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 # Of one request. Two concurrent requests take 8.4 s at 1 Mbit/s, within a proxy's timeout of 15 s.

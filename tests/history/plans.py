@@ -56,13 +56,15 @@ class PlanQuery(msgspec.Struct):
 
 class Plan(msgspec.Struct):
     queries: list[PlanQuery]
-    version: Literal[1, 2] = 1
+    version: Literal[1, 2, 3] = 1
 
 
 def decode_plan(payload: bytes, log_format: int) -> Plan:
     plan = msgspec.json.decode(payload, type=Plan)
-    if plan.version == 2 and log_format < 3:
-        raise ValueError("a plan of version 2 precedes the activation of format 3")
+    if plan.version > 1 and log_format <= plan.version:
+        raise ValueError(
+            f"a plan of version {plan.version} precedes the activation of format {plan.version + 1}"
+        )
     for query in plan.queries:
         fields = (query.tensors, query.table, query.encoding, query.cadence)
         if plan.version == 1 and fields != (None, None, "int64", "day"):

@@ -138,6 +138,17 @@ class SetLifetimeCap(Action, tag="set-lifetime-cap"):
     earlier_rho: int
 
 
+class SetReplayKey(Action, tag="set-replay-key"):
+    public_key: Digest | None
+
+
+class ForfeitAmount(Closed):
+    known_rho: Count
+    known_size_bytes: Count
+    lost_rho: Count
+    lost_size_bytes: Count
+
+
 class ReceiptedPeriod(Closed):
     start: Count
     end: Count
@@ -161,6 +172,7 @@ class Forfeit(Closed, omit_defaults=True):
     later_period_lengths: list[str]
     branch_charges: tuple[BranchCharge, ...] = ()
     lost_branch_count: Count = 1
+    amount: ForfeitAmount | None = None
 
 
 class StartSuccessor(Action, tag="start-successor"):
@@ -187,6 +199,7 @@ class Command(Closed, omit_defaults=True):
         | ActivateFormat
         | SetLifetimeCap
         | StartSuccessor
+        | SetReplayKey
     )
     previous_sha256: Digest | None = None
     expires_at: Count | None = None
@@ -254,6 +267,7 @@ class ReleaseEntry(Entry, tag="release", omit_defaults=True):
     base_version: Count | None
     first_window: datetime.date | None = None
     file: ChunkList | None = None
+    replay_sha256: Digest | None = None
 
     @property
     def key(self) -> tuple[str, str]:

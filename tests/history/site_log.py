@@ -119,6 +119,7 @@ class SiteLog(SignedLog):
         self._command_count = self._rho_spent = 0
         self._format = 1
         self._forfeit: schema.Forfeit | None = None
+        self._first_budget: schema.SetBudget | None = None
         self._earlier_rho = 0
         self._command_sha256: str | None = None
         self._stop_id: str | None = None
@@ -131,6 +132,10 @@ class SiteLog(SignedLog):
                 is_file = isinstance(entry, schema.ReleaseEntry) and entry.file is not None
                 if is_file and (payload or self._format < 3):
                     raise ValueError("a release with a file has an inline payload, or precedes format 3")
+                if isinstance(entry, schema.ReleaseEntry) and bool(entry.replay_sha256) != (
+                    self._format >= 4
+                ):
+                    raise ValueError("a release has replay_sha256 exactly in format 4")
                 payload = (files or {}).get(index, payload)
                 if is_file and payload and compute_chunk_digests(payload) != entry.file.chunk_digests:
                     violations.add(Kind.RENOISED, f"the file of entry {index} has other chunks")
@@ -167,6 +172,12 @@ class SiteLog(SignedLog):
     def _apply_entry(self, index: int, entry: schema.SiteEntry, payload: bytes) -> None:
         if isinstance(entry, schema.GenesisEntry | schema.RosterEntry):
             self.apply_roster_entry(index, entry)
+            if (
+                index
+                and self._format < 4
+                and len(self.rosters[-1].replicas) != len(self.rosters[-2].replicas)
+            ):
+                raise ValueError("a change of the number of replicas precedes the activation of format 4")
         elif not self.rosters:
             raise ValueError("no valid roster precedes it")
         elif isinstance(entry, schema.CommandEntry):
@@ -218,8 +229,13 @@ class SiteLog(SignedLog):
             if self._format < 3 or getattr(action, "queries", None):
                 raise ValueError(f"{action} precedes the activation of format 3, or names queries")
             self.erasures[index] = (convert_to_date(entry.time) if entry.time else datetime.date.max, action)
-        if isinstance(action, schema.SetRetention):
+        if isinstance(action, schema.SetReplayKey) and self._format < 4:
+            raise ValueError(f"{action} precedes the activation of format 4")
+        if isinstance(action, schema.SetRetention | schema.SetReplayKey):
             return
+        has_amount = self._forfeit is not None and self._forfeit.amount is not None
+        if has_amount and not self.periods and isinstance(action, schema.SetBudget | schema.ApprovePlan):
+            raise ValueError(f"{action} precedes the period of a forfeit with an amount")
         if isinstance(action, schema.SetBudget):
             self._set_budget(action)
         elif isinstance(action, schema.ApprovePlan):
@@ -227,8 +243,11 @@ class SiteLog(SignedLog):
         elif isinstance(action, schema.StartSuccessor):
             if self._format < 3 or not self.rosters[-1].generation or command.sequence != 1:
                 raise ValueError("start-successor is not command 1 of a successor in format 3")
+            if action.forfeit.amount and (self._format < 4 or action.forfeit.receipted_period is None):
+                raise ValueError("a forfeit's amount precedes format 4, or has no receipted_period")
             if payload:
                 self._approve_plan(payload)
+            self._first_budget = action.budget
             self._budget = action.next_budget or action.budget
             self._lifetime_cap, self._forfeit = action.lifetime_cap, action.forfeit
             self._is_paused, self._is_closed = True, action.is_closed
@@ -286,13 +305,24 @@ class SiteLog(SignedLog):
             raise ValueError("it opens a period without a budget")
         start, end = compute_period_bounds(entry.time, self._budget.period_length)
         start = max([start, *(period.end for period in self.periods[-1:])])
-        if self._forfeit is not None and not self.periods:
-            start, end = self._apply_forfeit(self._forfeit, entry.time)
+        budget, forfeited_rho = self._budget, None
+        forfeit = None if self.periods else self._forfeit
+        if forfeit and (amount := forfeit.amount) and (receipted := forfeit.receipted_period):
+            self._earlier_rho = max(forfeit.earlier_rho, receipted.total_rho + amount.lost_rho)
+            start, forfeited_rho = max(start, receipted.end), amount.lost_rho
+            if entry.time < receipted.end:
+                start, end, budget = min(receipted.start, entry.time), receipted.end, self._first_budget
+                forfeited_rho += amount.known_rho
+            end = max(end, forfeit.forfeited_until)
+        elif forfeit:
+            start, end = self._apply_forfeit(forfeit, entry.time)
         if entry.time < start or not self.is_witnessed(parse_checkpoint(entry.checkpoint), min_time=start):
             self._violations.add(Kind.OVER_CAP, f"entry {index} opens a period before its start {start}")
-        period = Period(index, end, self._budget, _compute_budget_cap(self._budget))
+        period = Period(index, end, budget, _compute_budget_cap(budget))
         if self.rosters[-1].generation and not self.periods:
-            period.rho_spent = period.highest_cap
+            period.rho_spent = (
+                period.highest_cap if forfeited_rho is None else min(forfeited_rho, period.highest_cap)
+            )
         self.periods.append(period)
 
     def _apply_release(self, index: int, entry: schema.ReleaseEntry, payload: bytes) -> None:

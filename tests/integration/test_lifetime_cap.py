@@ -42,7 +42,7 @@ def test_cap_holds_across_periods_and_audits_show_it(create_cluster: CreateClust
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 7, expected_exit_code=3)
     assert run_policy(cluster, "show")["lifetime_cap"] is None
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 11, "--lookback-days", 30)
-    assert run_policy(cluster, "show")["log_format"] == 3
+    assert run_policy(cluster, "show")["log_format"] == 4
     assert run_policy(cluster, "activate-format")["index"] is None
 
     releases = release_after(cluster, 90, expected_exit_code=3)

@@ -40,7 +40,7 @@ def test_each_node_states_its_version_and_the_fleet_each_log_format(cluster: Run
         assert cluster.read_metrics(node.name)[f'build_info{{version="{__version__}"}}'] == 1
         assert f'"version": "{__version__}"' in node.log_file.read_text().splitlines()[0]
     header, row, *_ = run_cli("fleet", "status", "--config", cluster.operator_config).stdout.splitlines()
-    assert header.endswith("LOG FORMAT") and row.split()[-1] == "3"
+    assert header.endswith("LOG FORMAT") and row.split()[-1] == "4"
 
 
 @pytest.mark.parametrize("group", [f"{SITE}-gate", "model-log", "shard-0"])

@@ -46,12 +46,12 @@ from tests.simulation.system import mutations as system_mutations
 from tests.simulation.system.file_schedule import FileRestoreSchedule, run_file_seed
 from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
-from tests.simulation.system.schedule import Format3Schedule, run_system_seed
+from tests.simulation.system.schedule import NewFormatSchedule, run_system_seed
 from tests.simulation.system.unknown_schedule import run_unknown_state_seed
 
 SIMULATORS = {
     "system": run_system_seed,
-    "format-3": functools.partial(run_system_seed, schedule_type=Format3Schedule),
+    "new-formats": functools.partial(run_system_seed, schedule_type=NewFormatSchedule),
     "files": run_file_seed,
     "files-unknown": run_unknown_state_seed,
     "paths": run_path_seed,

@@ -24,7 +24,7 @@ REPLY_TIMEOUT_SECONDS = 1000  # Longer than any wait that a request may ask for.
 
 async def run_fuzzer(seed: int, cleanup: contextlib.ExitStack) -> None:
     world, fuzzer, history = World(seed, START_TIME_SECONDS), RequestFuzzer(seed), ClientHistory()
-    deployment = Deployment(world, site_count=1, replica_count=3, log_format=3)
+    deployment = Deployment(world, site_count=1, replica_count=3, log_format=4)
     clients = SiteClients(deployment, deployment.sites[0], history, cleanup)
     world.network.request_observers.append(fuzzer.record_request)
     with fuzzer.record_calls():

@@ -62,8 +62,10 @@ def test_promises_hold_under_random_faults(first_seed):
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output
 
 
-def test_promises_hold_under_random_faults_in_format_3():
-    output = run_simulator_command("run", 0, SEEDS_PER_TEST, "--simulator", "format-3", "--jobs", JOB_COUNT)
+def test_promises_hold_under_random_faults_in_formats_3_and_4():
+    output = run_simulator_command(
+        "run", 0, SEEDS_PER_TEST, "--simulator", "new-formats", "--jobs", JOB_COUNT
+    )
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "stops" in output
 
 

@@ -22,7 +22,7 @@ from egressgate.ledger.entries import (
     ReleaseEntry,
     verify_inline_payload,
 )
-from egressgate.ledger.formats import LOG_FORMAT
+from egressgate.ledger.formats import LOG_FORMAT, LogFeature
 from egressgate.ledger.log_state import HandoverEntry, Leaf, RosterEntry, build_genesis_leaf
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, TreeHead, Witness
@@ -180,6 +180,25 @@ class SiteLogBuilder:
         self.open_period()
         return self
 
+    def build_release_entry(
+        self, query: str, window: datetime.date = START_DATE, base_version: int | None = None
+    ) -> ReleaseEntry:
+        """Return the entry of a release, without the digest of a payload."""
+        schedule = self.ledger.get_schedule()
+        charge = schedule.charges[query]
+        has_replay_digest = self.ledger.supports_feature(LogFeature.REPLAY)
+        return ReleaseEntry(
+            time=self.time_seconds,
+            window=window,
+            query=query,
+            plan_sha256=schedule.plan_sha256,
+            rho=charge.rho,
+            grid_sigma=charge.grid_sigma,
+            base_version=base_version,
+            replay_sha256=compute_digest(f"{window}/{query}".encode()) if has_replay_digest else UNSET,
+            first_window=compute_first_window(charge.cadence, window) or UNSET,
+        )
+
     def build_release(
         self,
         query: str,
@@ -189,18 +208,8 @@ class SiteLogBuilder:
         *,
         as_file: bool = False,
     ) -> Leaf:
-        schedule = self.ledger.get_schedule()
-        charge = schedule.charges[query]
-        entry = ReleaseEntry(
-            time=self.time_seconds,
-            window=window,
-            query=query,
-            plan_sha256=schedule.plan_sha256,
-            rho=charge.rho,
-            grid_sigma=charge.grid_sigma,
-            base_version=base_version,
-            first_window=compute_first_window(charge.cadence, window) or UNSET,
-        )
+        entry = self.build_release_entry(query, window, base_version)
+        charge = self.ledger.get_schedule().charges[query]
         default_values = [self.ledger.size] * (charge.payload_size_bytes // 8)
         payload = encode_grid_values(grid_values or default_values)
         if not as_file or len(payload) <= MAX_INLINE_PAYLOAD_BYTES:

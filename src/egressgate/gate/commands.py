@@ -26,6 +26,7 @@ from egressgate.gate.withdrawals import exceeds_date, find_command_index, select
 from egressgate.ledger.commands import (
     Action,
     ActivateFormat,
+    ApprovePlan,
     Command,
     Pause,
     Resume,
@@ -158,12 +159,9 @@ async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Act
         return select_withdrawal_time(log, draft, action, is_time_agreed)
     ledger = draft.state
     # Without `forfeit`, a successor's budget decides how long its first period is forfeited.
-    if (
-        isinstance(action, SetBudget)
-        and log.store.generation
-        and not ledger.forfeit
-        and ledger.needs_period(0)
-    ):
+    decides_forfeit = isinstance(action, SetBudget) and log.store.generation and not ledger.forfeit
+    changes_limits = isinstance(action, SetBudget | ApprovePlan) and ledger.awaits_charged_period
+    if (decides_forfeit or changes_limits) and ledger.needs_period(0):
         raise UnavailableError(f"the successor log's first period is not open yet: {log.delay_reason}")
     return get_entry_time(log, draft, is_time_agreed)
 
@@ -197,7 +195,13 @@ def check_bootstrap(log: GateLog, bootstrap: Bootstrap) -> None:
 async def change_roster(log: GateLog, bootstrap: Bootstrap, roster_note: str) -> Acknowledgement:
     """The first owner key signed the commands of `bootstrap`, so its rotation must follow them."""
     await log.confirm_leadership()
-    if parse_statement(roster_note, Roster).body.owner_key != log.store.state.chain.roster.owner_key:
+    roster, current = parse_statement(roster_note, Roster).body, log.store.state.chain.roster
+    # The ledger permits the change, but each member signs with the key at its own index.
+    if roster.epoch > current.epoch and len(roster.replicas) != len(current.replicas):
+        raise RefusedError(
+            f"the roster has {len(roster.replicas)} replicas, and this gate has {len(current.replicas)}"
+        )
+    if roster.owner_key != current.owner_key:
         check_bootstrap(log, bootstrap)
     return await log.change_roster(roster_note)
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from egressgate import limits
 from egressgate.api.gate import ReleaseRequest
@@ -204,6 +205,8 @@ class Sequencer:
                 _build_entry(request, query, charge, time_seconds),
                 submission.payloads[query],
             )
+            if draft.state.supports_feature(LogFeature.REPLAY):
+                entry = replace(entry, replay_sha256=self._log.environment.random.randbytes(32).hex())
             leaves.append(
                 entry.build_file_leaf(payload)
                 if isinstance(payload, PayloadFile)

@@ -179,12 +179,14 @@ def _extend_chain(previous: RosterChain | None, notes: RosterNotes) -> RosterCha
 def _verify_continuity(previous: RosterChain, roster: Roster, enrolment: Enrolment) -> None:
     if msgspec.structs.replace(enrolment, mirror=previous.enrolment.mirror) != previous.enrolment:
         raise VerificationError("roster", "a new enrolment may change only the mirror")
-    if len(roster.replicas) != len(previous.roster.replicas):
-        raise VerificationError("roster", "the number of replicas is fixed")
-    if any(
-        new.serial < old.serial for new, old in zip(roster.replicas, previous.roster.replicas, strict=True)
-    ):
-        raise VerificationError("roster", "a replica's certificate serial cannot decrease")
     generation_step = roster.generation - previous.roster.generation
+    if len(roster.replicas) != len(previous.roster.replicas) and (enrolment.is_model_log or generation_step):
+        detail = "the number of replicas is fixed in the model log, and in the link that starts a successor"
+        raise VerificationError("roster", detail)
+    for index, replica in enumerate(roster.replicas):
+        # A removed replica's serial stays in force, so that its return revives no revoked certificate.
+        earlier = (link.replicas[index] for link in reversed(previous.rosters) if index < len(link.replicas))
+        if replica.serial < next(earlier, replica).serial:
+            raise VerificationError("roster", "a replica's certificate serial cannot decrease")
     if generation_step not in (0, 1) or (generation_step == 1 and roster.last_witnessed is None):
         raise VerificationError("roster", "a successor log must name the last witnessed checkpoint")

@@ -125,12 +125,28 @@ class SetLifetimeCap(_Action, frozen=True, kw_only=True, tag="set-lifetime-cap")
     earlier_rho: Count = 0  # The spend of predecessor logs, with each forfeited period counted in full.
 
 
+class SetReplayKey(_Action, frozen=True, kw_only=True, tag="set-replay-key"):
+    """Replace the X25519 key to which the gate encrypts each later release's replay record."""
+
+    public_key: Digest | None  # Its 32 bytes, in hexadecimal. None disables replay.
+
+
 class ReceiptedPeriod(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The period that was open at a predecessor log's last receipt."""
 
     start: Timestamp
     end: Timestamp
-    total_rho: Count  # The spend of all generations up to `end`, with this period counted in full.
+    # The spend of all generations up to `end`. This period counts in full, or with `ForfeitAmount.known_rho`.
+    total_rho: Count
+
+
+class ForfeitAmount(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The proven spend of the receipted period, and the most that all lost entries can have added."""
+
+    known_rho: Count
+    known_size_bytes: Count
+    lost_rho: Count
+    lost_size_bytes: Count
 
 
 class BranchCharge(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -155,6 +171,7 @@ class Forfeit(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     later_period_lengths: _PeriodLengths  # Only those that can have opened a period after the receipt.
     branch_charges: tuple[BranchCharge, ...] = ()  # The other fields include their rho.
     lost_branch_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)] = 1  # Each had its own budget.
+    amount: ForfeitAmount | None = None  # If set, the rest of the first period's budget stays.
 
 
 class StartSuccessor(_Action, frozen=True, kw_only=True, tag="start-successor"):
@@ -180,6 +197,7 @@ Action = (
     | ActivateFormat
     | SetLifetimeCap
     | StartSuccessor
+    | SetReplayKey
 )
 
 

@@ -42,8 +42,8 @@ class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
 
     is_payload_applied = False
 
-    # The three strings are compared with the payload and the plan, so they need no pattern, which
-    # would triple the time to decode an entry.
+    # The ledger checks the four strings, so they need no pattern, which would triple the time to decode
+    # an entry.
     payload_sha256: _ComparedText | None = None
     window: datetime.date
     query: _ComparedText
@@ -53,6 +53,8 @@ class ReleaseEntry(Entry, frozen=True, kw_only=True, tag="release"):
     base_version: ModelVersion | None
     first_window: datetime.date | msgspec.UnsetType = msgspec.UNSET  # The Monday of a weekly release.
     file: ChunkList | msgspec.UnsetType = msgspec.UNSET
+    # Present exactly in format 4: the digest of the encrypted replay record, or else random.
+    replay_sha256: _ComparedText | msgspec.UnsetType = msgspec.UNSET
 
     def get_first_window(self) -> datetime.date | None:
         return None if self.first_window is msgspec.UNSET else self.first_window

@@ -6,7 +6,7 @@ the format stops at that command, so the command is always encoded in the format
 
 import enum
 
-LOG_FORMAT = 3  # The newest that an owner can activate.
+LOG_FORMAT = 4  # The newest that an owner can activate.
 
 
 class LogFeature(enum.Enum):
@@ -21,6 +21,10 @@ class LogFeature(enum.Enum):
     SUCCESSOR_START = "a start-successor command"
     BRANCH_SPEND = "a branch-spend entry"
     ERASURE = "an erasure or a retention period"
+    PLAN_VERSION_3 = "a plan with over 16,777,216 values or 2,048 tensors"
+    REPLAY = "a replay key, or a release with replay_sha256"
+    REPLICA_COUNT_CHANGE = "a change of the number of replicas"
+    FORFEIT_AMOUNT = "a forfeit with an amount"
 
 
 FIRST_FORMATS = {
@@ -33,15 +37,19 @@ FIRST_FORMATS = {
     LogFeature.SUCCESSOR_START: 3,
     LogFeature.BRANCH_SPEND: 3,
     LogFeature.ERASURE: 3,
+    LogFeature.PLAN_VERSION_3: 4,
+    LogFeature.REPLAY: 4,
+    LogFeature.REPLICA_COUNT_CHANGE: 4,
+    LogFeature.FORFEIT_AMOUNT: 4,
 }
+PLAN_FEATURES = {2: LogFeature.PLAN_VERSION_2, 3: LogFeature.PLAN_VERSION_3}  # By the plan's version.
 
 
 def find_plan_format_error(plan_version: int, log_format: int) -> str | None:
     """Return why a log in `log_format` cannot approve such a plan, and the remedy. None if it can."""
-    required_format = FIRST_FORMATS[LogFeature.PLAN_VERSION_2]
-    if plan_version == 1 or log_format >= required_format:
+    if (feature := PLAN_FEATURES.get(plan_version)) is None or log_format >= FIRST_FORMATS[feature]:
         return None
     return (
-        f"{LogFeature.PLAN_VERSION_2.value} needs log format {required_format}; the site must upgrade its "
+        f"{feature.value} needs log format {FIRST_FORMATS[feature]}; the site must upgrade its "
         "gate, releaser and auditors, and then its owner runs `egressgate policy activate-format`"
     )

@@ -262,6 +262,10 @@ class LogState(msgspec.Struct, kw_only=True):
         """Apply an entry of a type that the subclass added to `entry_types`."""
         raise NotImplementedError
 
+    def _verify_replica_count_change(self) -> None:
+        """Raise unless this log's format lets the next roster have another number of replicas."""
+        raise VerificationError("roster", "the number of replicas is fixed")
+
     def _apply_genesis(self, entry: GenesisEntry, leaf: Leaf) -> None:
         earlier_notes: RosterNotes = decode_canonical(leaf.payload, RosterNotes) if leaf.payload else ()
         chain = verify_chain((*earlier_notes, entry.roster))
@@ -286,5 +290,7 @@ class LogState(msgspec.Struct, kw_only=True):
             raise VerificationError("roster", "a roster of another generation starts a successor log")
         if self.outgoing_epoch is not None and not is_override:
             raise VerificationError("handover", "the previous roster change has no handover yet")
+        if len(chain.roster.replicas) != len(current.replicas):
+            self._verify_replica_count_change()
         self.roster_notes = chain.notes
         self.outgoing_epoch = None if is_override else current.epoch

@@ -6,7 +6,8 @@ import functools
 
 import msgspec
 
-from egressgate.ledger.commands import PeriodLength
+from egressgate.ledger.commands import PeriodLength, SetBudget
+from egressgate.privacy.accounting import compute_rho_cap
 
 SECONDS_PER_DAY = 86_400
 _EPOCH_DATE = datetime.date(1970, 1, 1)
@@ -24,7 +25,21 @@ class Period(msgspec.Struct, frozen=True, kw_only=True):
     rho_cap: int  # The cap now in force.
     rho_spent: int = 0
     payload_size_bytes: int = 0
-    is_forfeited: bool = False  # True in a successor log's first period, whose real spend is unknown.
+    is_forfeited: bool = False  # True in a successor log's first period, if its whole cap counts as spent.
+
+
+def create_period(budget: SetBudget, time_seconds: int, min_start_seconds: int = 0) -> Period:
+    """Return the calendar period of `budget` that contains `time_seconds`, without any spend."""
+    start, end = compute_period_bounds(time_seconds, budget.period_length)
+    rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
+    return Period(
+        start=max(start, min_start_seconds),
+        end=end,
+        epsilon=budget.epsilon,
+        delta=budget.delta,
+        highest_rho_cap=rho_cap,
+        rho_cap=rho_cap,
+    )
 
 
 @functools.lru_cache(maxsize=256)  # The releases of one run share a log time.

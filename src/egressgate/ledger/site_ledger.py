@@ -32,8 +32,14 @@ from egressgate.ledger.entries import (
     StopEntry,
 )
 from egressgate.ledger.erasure import ErasurePolicy
-from egressgate.ledger.forfeit import build_forfeited_period, compute_earlier_rho
-from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, LogFeature
+from egressgate.ledger.forfeit import (
+    build_charged_period,
+    build_forfeited_period,
+    compute_earlier_rho,
+    continues_receipted_period,
+    verify_amount,
+)
+from egressgate.ledger.formats import FIRST_FORMATS, LOG_FORMAT, PLAN_FEATURES, LogFeature
 from egressgate.ledger.log_state import (
     Entry,
     Leaf,
@@ -41,7 +47,7 @@ from egressgate.ledger.log_state import (
     VerifyRelease,
 )
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date, convert_to_days
+from egressgate.ledger.period import Period, convert_to_date, convert_to_days, create_period
 from egressgate.ledger.schedule import Charge, Schedule, compute_schedule
 from egressgate.ledger.statement import parse_statement
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
@@ -87,6 +93,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     earlier_rho: int = 0  # The spend of earlier generations. No lifetime cap counts less.
     branch_charges: tuple[commands.BranchCharge, ...] = ()  # Those that `earlier_rho` includes.
     erasure_policy: ErasurePolicy = ErasurePolicy()
+    replay_key: str | None = None
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
     query_bits: dict[str, int] = {}  # noqa: RUF012 (msgspec copies an empty default for each instance)
@@ -106,6 +113,11 @@ class SiteLedger(LogState, kw_only=True, dict=True):
     def newest_plan(self) -> bytes | None:
         """The plan of the next period, which is the last one that the owner approved."""
         return self.next_plan or self.plan
+
+    @property
+    def awaits_charged_period(self) -> bool:
+        """Whether a forfeit has stated an amount, and no period has opened to take it."""
+        return self.period is None and self.forfeit is not None and self.forfeit.amount is not None
 
     @classmethod
     def list_files(cls, leaf: Leaf) -> list[PayloadFile]:
@@ -325,6 +337,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 entries.append(entry)
         return entries
 
+    def _verify_replica_count_change(self) -> None:
+        self.require_feature(LogFeature.REPLICA_COUNT_CHANGE)
+
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
         if isinstance(entry, CommandEntry):
             self._apply_command(entry, payload)
@@ -346,6 +361,7 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         window, time_seconds = entries[0].window, entries[0].time
         queries = [entry.query for entry in entries]
         charges, period = self.verify_admissions(window, queries, time_seconds)
+        has_replay_digests = self.supports_feature(LogFeature.REPLAY)
         for entry, charge, leaf in zip(entries, charges, leaves, strict=False):
             if entry.plan_sha256 != charge.plan_sha256:
                 raise VerificationError("plan", f"entry {self.size} does not name the approved plan")
@@ -353,6 +369,10 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 raise VerificationError("charge", f"entry {self.size} has the wrong rho or sigma")
             if entry.get_first_window() != compute_first_window(charge.cadence, window):
                 raise VerificationError("cadence", f"entry {self.size} has the wrong first_window")
+            if entry.replay_sha256 is not UNSET and not has_replay_digests:
+                self.require_feature(LogFeature.REPLAY)
+            if has_replay_digests and not _DIGEST_PATTERN.fullmatch(entry.replay_sha256 or ""):
+                raise VerificationError("entry-format", f"entry {self.size} has no valid replay_sha256")
             if entry.file is not UNSET and (file := entry.payload_file):
                 self._verify_file(file, charge)
             if verify_release is not None:
@@ -407,22 +427,15 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         budget = self.newest_budget
         if budget is None or not self.needs_period(time_seconds):
             raise VerificationError("period", f"entry {self.size} opens a period that is not due")
-        if self.period is None and self.forfeit is not None:
-            return build_forfeited_period(self.forfeit, time_seconds)
-        start, end = compute_period_bounds(time_seconds, budget.period_length)
-        rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
+        if self.period is not None or self.chain.roster.generation == 0:
+            return create_period(budget, time_seconds, self.period.end if self.period else 0)
         # A successor that began in format 1 or 2 forfeits one period of its own budget.
-        is_forfeited = self.period is None and self.chain.roster.generation > 0
-        return Period(
-            start=max(start, self.period.end if self.period else start),
-            end=end,
-            epsilon=budget.epsilon,
-            delta=budget.delta,
-            highest_rho_cap=rho_cap,
-            rho_cap=rho_cap,
-            rho_spent=rho_cap if is_forfeited else 0,
-            is_forfeited=is_forfeited,
-        )
+        if self.forfeit is None:
+            period = create_period(budget, time_seconds)
+            return replace(period, rho_spent=period.rho_cap, is_forfeited=True)
+        if self.forfeit.amount is None:
+            return build_forfeited_period(self.forfeit, time_seconds)
+        return build_charged_period(self.forfeit, self.budget or budget, budget, time_seconds)
 
     def _open_period(self, entry: PeriodEntry) -> None:
         period = self.build_next_period(entry.time)
@@ -438,12 +451,14 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             raise VerificationError(
                 "period-time", "the replica and witness timestamps do not open this period"
             )
-        if period.is_forfeited:
+        keeps_limits = period.is_forfeited
+        if self.period is None and roster.generation > 0:
             self.closed_through = convert_to_date(entry.time)
             if self.forfeit is not None:
                 self.closed_through = max(self.closed_through, self.forfeit.closed_through)
                 self._raise_earlier_rho(compute_earlier_rho(self.forfeit, entry.time))
-        else:
+                keeps_limits |= continues_receipted_period(self.forfeit, entry.time)
+        if not keeps_limits:
             self._activate_pending_limits()
         self.period = period
 
@@ -485,6 +500,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             raise VerificationError("plan", "the payload is not the plan that the command approves")
         if self.is_closed and not isinstance(action, commands.Withdraw | commands.SetRetention):
             raise VerificationError("closed", "the owner closed this site")
+        # Either would otherwise escape the rules of the open period, which the first period may continue.
+        if isinstance(action, SetBudget | commands.ApprovePlan) and self.awaits_charged_period:
+            raise VerificationError("period", "a forfeit with an amount needs its period before this command")
         match action:
             case SetBudget():
                 self._set_budget(action)
@@ -514,6 +532,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
                 self.erasure_policy = self.erasure_policy.apply_command(action, entry.time)
             case commands.StartSuccessor():
                 self._start_successor(action, payload)
+            case commands.SetReplayKey():
+                self.require_feature(LogFeature.REPLAY)
+                self.replay_key = action.public_key
         self.next_sequence += 1
         self.command_sha256 = command.compute_chain_digest()
 
@@ -529,6 +550,9 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         _compute_cap(start.next_budget or start.budget)
         if start.lifetime_cap is not None:
             _compute_cap(start.lifetime_cap)
+        if forfeit.amount is not None:
+            self.require_feature(LogFeature.FORFEIT_AMOUNT)
+            verify_amount(forfeit, start.budget)
         if plan_bytes:
             self._approve_plan(plan_bytes)
         self.budget, self.next_budget, self.lifetime_cap = start.budget, start.next_budget, start.lifetime_cap
@@ -556,8 +580,8 @@ class SiteLedger(LogState, kw_only=True, dict=True):
         self.budget, self.next_budget = budget, None
 
     def _approve_plan(self, plan_bytes: bytes) -> None:
-        if decode_plan(plan_bytes).format_version > 1:
-            self.require_feature(LogFeature.PLAN_VERSION_2)
+        if (feature := PLAN_FEATURES.get(decode_plan(plan_bytes).format_version)) is not None:
+            self.require_feature(feature)
         self._set_plan(plan_bytes)
 
     def _set_plan(self, plan_bytes: bytes) -> None:

@@ -13,17 +13,18 @@ import msgspec
 
 from egressgate.caching import cache_by_size
 from egressgate.errors import FormatError, InputError, NotFoundError, UpgradeNeededError
+from egressgate.limits import MAX_PLAN_PAYLOAD_BYTES
 from egressgate.privacy.bounded_toml import parse_toml
 from egressgate.privacy.encodings import Encoding, compute_payload_size
 
-PLAN_FORMAT_VERSION = 2  # The newest. A plan is encoded in the oldest version that can express it.
+PLAN_FORMAT_VERSION = 3  # The newest. A plan is encoded in the oldest version that can express it.
 DEFAULT_MAX_QUERY_COUNT = 40
 MAX_QUERY_COUNT = 256
-MAX_PLAN_SIZE_BYTES = 768 * 1024  # Enough for the most tensors, with the longest ASCII names.
+MAX_PLAN_SIZE_BYTES = 768 * 1024  # It fits a request of 1 MiB, and the most tensors with names of 160 bytes.
 PLAN_CACHE_BYTES = 8 * 2**20
-MAX_QUERY_VALUE_COUNT = MAX_PLAN_VALUE_COUNT = 2**24
+MAX_QUERY_VALUE_COUNT = MAX_PLAN_VALUE_COUNT = 2**27
 MAX_LABEL_COUNT = 65_536
-MAX_TENSOR_COUNT = 2048
+MAX_TENSOR_COUNT = 4096
 MAX_TENSOR_RANK = 8
 MAX_TEXT_LENGTH = 256
 MAX_FILTER_COLUMN_COUNT = 16
@@ -34,8 +35,9 @@ MIN_WEIGHT, MAX_WEIGHT = 1e-9, 1e9
 VALUE_SIZE_BYTES = 8  # Of an un-noised total.
 QUERY_NAME_PATTERN = re.compile(r"[a-z0-9-]{1,64}")
 TABLE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9_-]{0,63}")
-# The limits of version 1.
+# The limits of earlier versions.
 _VERSION_1_SIZE_BYTES, _VERSION_1_QUERY_VALUE_COUNT, _VERSION_1_VALUE_COUNT = 256 * 1024, 65_536, 2**20
+_VERSION_2_VALUE_COUNT, _VERSION_2_TENSOR_COUNT = 2**24, 2048
 
 Cadence = Literal["day", "week"]
 QueryKind = Literal["count", "histogram", "sum", "vector_sum"]
@@ -152,16 +154,26 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
         """The total payload size of one run of every query."""
         return sum(query.payload_size_bytes for query in self.queries)
 
+    @property
+    def value_count(self) -> int:
+        return sum(query.size for query in self.queries)
+
+    @property
+    def tensor_count(self) -> int:
+        return sum(len(query.tensors or ()) for query in self.queries)
+
     @cached_property
     def format_version(self) -> int:
         """The oldest version that has every field and size of this plan."""
+        if self.value_count > _VERSION_2_VALUE_COUNT or self.tensor_count > _VERSION_2_TENSOR_COUNT:
+            return 3
         is_version_1 = (
             all(
                 (query.tensors, query.table, query.encoding, query.cadence) == (None, None, None, "day")
                 and query.size <= _VERSION_1_QUERY_VALUE_COUNT
                 for query in self.queries
             )
-            and sum(query.size for query in self.queries) <= _VERSION_1_VALUE_COUNT
+            and self.value_count <= _VERSION_1_VALUE_COUNT
             and len(_encode_in_version(self, 1)) <= _VERSION_1_SIZE_BYTES
         )
         return 1 if is_version_1 else 2
@@ -300,11 +312,15 @@ def _validate_plan(plan: Plan) -> None:
     if not 1 <= len(plan.queries) <= MAX_QUERY_COUNT:
         raise InputError(f"a plan needs 1 to {MAX_QUERY_COUNT} [[query]] tables, not {len(plan.queries)}")
     _validate_labels("the list of query names", tuple(query.name for query in plan.queries))
-    value_count = sum(query.size for query in plan.queries)
-    if value_count > MAX_PLAN_VALUE_COUNT:
+    if (value_count := plan.value_count) > MAX_PLAN_VALUE_COUNT:
         raise InputError(f"the plan releases {value_count} values a run; the limit is {MAX_PLAN_VALUE_COUNT}")
-    if (tensor_count := sum(len(query.tensors or ()) for query in plan.queries)) > MAX_TENSOR_COUNT:
-        raise InputError(f"the plan has {tensor_count} tensors; the limit is {MAX_TENSOR_COUNT}")
+    if plan.payload_size_bytes > MAX_PLAN_PAYLOAD_BYTES:
+        raise InputError(
+            f"the plan's payloads have {plan.payload_size_bytes} bytes a run; the limit is "
+            f'{MAX_PLAN_PAYLOAD_BYTES}. With encoding = "int8", a value takes one byte'
+        )
+    if plan.tensor_count > MAX_TENSOR_COUNT:
+        raise InputError(f"the plan has {plan.tensor_count} tensors; the limit is {MAX_TENSOR_COUNT}")
     counts = {query.name: query for query in plan.queries if query.kind == "count"}
     for query in plan.queries:
         if query.denominator is None:

@@ -15,7 +15,7 @@ from egressgate.storage.sealed import seal, unseal
 DATABASE_NAME = "derived.sqlite"
 # Every release that changes a stored structure needs a new one. Otherwise an older release would load that
 # structure, and save it without its new fields. tests/unit/storage/test_derived_schema.py checks this.
-DERIVED_STATE_VERSION = 2
+DERIVED_STATE_VERSION = 3
 # Corruption that recurs before a replay has finished is a defect or failing hardware; the node stops.
 MAX_CONSECUTIVE_REBUILD_COUNT = 3
 # The work that a restart may have to replay. Below it, a transaction stays open across batches.

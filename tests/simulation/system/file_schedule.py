@@ -33,12 +33,12 @@ from tests.simulation.system.file_recorder import (
     list_paths,
 )
 from tests.simulation.system.restore_schedule import RestoreSchedule
-from tests.simulation.system.schedule import Format3Schedule, SystemSchedule, run_system_seed
+from tests.simulation.system.schedule import NewFormatSchedule, SystemSchedule, run_system_seed
 
 MISSING_FILE_TEXT = "follow a payload file that its mirror lacks"
 
 
-class FileSchedule(Format3Schedule):
+class FileSchedule(NewFormatSchedule):
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         super().__init__(seed, cleanup)
         self._files = FileRecorder(self.deployment, self._recorder)
@@ -250,7 +250,7 @@ class FileSchedule(Format3Schedule):
 class FileRestoreSchedule(RestoreSchedule):
     """A restore takes files from the gate with their entries. The shard stays within the fault bound."""
 
-    log_format = 3
+    log_formats = (3, 4)
 
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         super().__init__(seed, cleanup)

@@ -61,7 +61,7 @@ def forbid_error_logs(is_expected: Callable[[str], bool] = lambda _: False) -> I
 
 
 class SystemSchedule:
-    log_format = 1
+    log_formats: tuple[int, ...] = (1,)
 
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
         self.world = World(seed, START_TIME_SECONDS)
@@ -71,7 +71,7 @@ class SystemSchedule:
             site_count=1 + (seed % 5 == 4),
             replica_count=(3, 5)[seed % 2],
             has_standard_witness=seed % 7 == 6,
-            log_format=self.log_format,
+            log_format=self.log_formats[seed // 2 % len(self.log_formats)],
         )
         self._recorder = Recorder(self.deployment)
         self._history = ClientHistory()
@@ -220,8 +220,8 @@ class SystemSchedule:
         await recompute_version(session, self._random.randint(1, len(versions)))
 
 
-class Format3Schedule(SystemSchedule):
-    log_format = 3
+class NewFormatSchedule(SystemSchedule):
+    log_formats = (3, 4)
 
 
 def run_system_seed(seed: int, schedule_type: type[SystemSchedule] = SystemSchedule) -> RunSummary:

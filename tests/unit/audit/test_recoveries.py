@@ -9,7 +9,15 @@ from msgspec.structs import replace
 from egressgate.admin.owner_audit import _compute_uncounted_rho, audit_earlier_rho
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import ActivateFormat, Close, Command, Receipt, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import (
+    ActivateFormat,
+    Close,
+    Command,
+    ForfeitAmount,
+    Receipt,
+    SetBudget,
+    SetLifetimeCap,
+)
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.statement import parse_statement
@@ -17,6 +25,7 @@ from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, list_checks
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, derive_key
+from tests.support.successor import begin_successor, build_start
 
 
 def test_successor_in_the_same_period_counts_its_cap_once(site):
@@ -26,6 +35,29 @@ def test_successor_in_the_same_period_counts_its_cap_once(site):
     assert (report.ok, report.generation, list_checks(report.warnings)) == (True, 1, ["successor-log"])
     assert (period.is_forfeited, period.rho_spent, period.release_count) == (True, period.rho_cap, 4)
     assert (report.lifetime.rho, report.lifetime.is_lower_bound) == (period.rho_cap, False)
+
+
+@pytest.mark.parametrize(("day_count", "is_understated"), [(0, False), (0, True), (91, False)])
+def test_forfeit_with_an_amount_is_counted_once(site, day_count, is_understated):
+    known_rho = site.log.ledger.period.rho_spent
+    start = build_start(site.log.ledger)
+    site.log.append_night()  # Witnessed, and then lost with the gate's disks.
+    lost_rho = site.log.ledger.period.rho_spent - known_rho
+    stated_rho = 0 if is_understated else known_rho
+    amount = ForfeitAmount(known_rho=stated_rho, known_size_bytes=0, lost_rho=lost_rho, lost_size_bytes=0)
+    receipted = replace(start.forfeit.receipted_period, total_rho=known_rho)
+    forfeit = replace(start.forfeit, earlier_rho=0, receipted_period=receipted, amount=amount)
+    site.log.time_seconds += day_count * SECONDS_PER_DAY
+    begin_successor(site.log, replace(start, forfeit=forfeit))
+    site.log.open_period()
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert report.ok and ("forfeit-understated" in list_checks(report.warnings)) == is_understated
+    rows = [(row.rho_spent, row.release_count, row.is_lower_bound) for row in report.periods]
+    if day_count:
+        assert rows == [(known_rho, 4, True), (lost_rho, 0, False)]
+    else:
+        assert rows == [(known_rho if is_understated else known_rho + lost_rho, 4, False)]
 
 
 def test_complete_predecessor_keeps_its_real_spend(site):

@@ -85,8 +85,8 @@ def test_weekly_release_needs_a_sunday_and_names_its_monday() -> None:
     log = create_log()
     assert_rejected(log, log.build_release("update", START_DATE), "cadence")
     weekly, daily = log.build_release("update", SUNDAY), log.build_release("daily", SUNDAY)
-    assert weekly.entry.endswith(b'"base_version":null,"first_window":"2027-02-01"}')
-    assert daily.entry.endswith(b'"base_version":null}')
+    assert b'"base_version":null,"first_window":"2027-02-01","replay_sha256":' in weekly.entry
+    assert b'"base_version":null,"replay_sha256":' in daily.entry
     for leaf, first_window in ((weekly, msgspec.UNSET), (weekly, SUNDAY), (daily, MONDAY), (daily, SUNDAY)):
         entry = replace(SiteLedger.decode_entry(leaf.entry), first_window=first_window)
         assert_rejected(log, entry.build_leaf(leaf.payload), "cadence")

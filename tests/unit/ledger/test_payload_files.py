@@ -8,7 +8,7 @@ from egressgate.ledger.entries import PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, VALUE_SIZE_BYTES
+from egressgate.limits import MAX_PLAN_PAYLOAD_BYTES
 from tests.support.site_log import WIDE_PLAN_TOML, SiteLogBuilder, assert_rejected
 
 
@@ -54,7 +54,7 @@ def test_file_needs_format_3_the_planned_size_and_an_empty_inline_payload():
 
 
 def test_chunk_digests_of_the_largest_release_fit_an_entry():
-    size_bytes = MAX_QUERY_VALUE_COUNT * VALUE_SIZE_BYTES
+    size_bytes = MAX_PLAN_PAYLOAD_BYTES
     file = PayloadFile(
         size_bytes=size_bytes, chunk_digests=bytes(32 * count_chunks(size_bytes)), sha256="0" * 64
     )

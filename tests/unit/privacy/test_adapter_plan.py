@@ -64,9 +64,9 @@ def test_plan_within_version_1_keeps_its_bytes_with_explicit_defaults():
 
 
 def test_largest_adapter_is_a_valid_plan():
-    tensors = {f"{index:0256}": (64, 128) for index in range(2048)}
+    tensors = {f"{index:0160}": (256, 128) for index in range(4096)}
     query = Query(name="a", kind="vector_sum", column="g", clip_norm=1, tensors=tensors)
-    assert decode_plan(encode_plan(Plan(privacy_unit="u", queries=(query,)))).queries[0].size == 2**24
+    assert decode_plan(encode_plan(Plan(privacy_unit="u", queries=(query,)))).queries[0].size == 2**27
     with pytest.raises(InputError, match="number of tensors"):
         replace(query, tensors=tensors | {"extra": ()})
 
@@ -77,7 +77,7 @@ def test_largest_adapter_is_a_valid_plan():
         (b'"Scale"', b"layer.scale", "needs quotes"),
         (b'"Scale"', b'"__metadata__"', "other than __metadata__"),
         (b"[]", b"[4, 0]", "positive integers"),
-        (b"[]", b"[4096, 4096]", "limit of 16777216"),
+        (b"[]", b"[16384, 8192]", "limit of 134217728"),
         (b'"Gradients"', b'"other"', "same table and cadence"),
         (b'"Gradients"', b'"gradients"\ncadence = "week"', "same table and cadence"),
         (b'"gradients"', b'"../x"', "table name"),

@@ -79,7 +79,7 @@ def test_byte_order_mark_crlf_letter_case_and_explicit_defaults_give_the_same_by
         ("clip_norm = 4", "clipnorm = 4", "unknown field `clipnorm`"),
         ("clip_norm = 4", "clip_norm = 4,5", "line 7"),
         ("weight = 0.5", "weight = -1", "weight must be between"),
-        ("dimension = 2", "dimension = 16777217", "dimension must be between"),
+        ("dimension = 2", "dimension = 134217729", "dimension must be between"),
         ('"résiliation", 7', '"Résiliation ", "résiliation"', "categories repeats"),
         ("round = [1]", "round = []", "length of where.round"),
         ("round = [1]", "round = [1.5]", "got `float`"),
@@ -120,7 +120,7 @@ def test_non_canonical_or_invalid_encoding_is_a_format_error(old: bytes, new: by
 
 def test_newer_format_needs_an_upgrade() -> None:
     with pytest.raises(UpgradeNeededError):
-        decode_plan(b'{"new_field":true,"version":3}')
+        decode_plan(b'{"new_field":true,"version":4}')
 
 
 @pytest.mark.parametrize(

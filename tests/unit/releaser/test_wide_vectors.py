@@ -19,7 +19,7 @@ import pytest
 from numpy.typing import NDArray
 
 from egressgate.errors import InputError
-from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, Query
+from egressgate.privacy.plan import Query
 from egressgate.releaser._kernel import add_clipped_vector, add_totals, add_vector, hash_vector
 from egressgate.releaser.results import QueryDiagnostics
 from egressgate.releaser.sums.layout import MIN_WIDE_LENGTH, compile_layout
@@ -207,8 +207,8 @@ def test_damaged_cell_is_an_error(tmp_path: Path, is_complete: bool, width: int)
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "arrow"])
-def test_flat_list_of_the_largest_dimension_is_read(tmp_path: Path, suffix: str) -> None:
-    vector = np.ones(MAX_QUERY_VALUE_COUNT, np.float32)
+def test_flat_list_of_16_million_values_is_read(tmp_path: Path, suffix: str) -> None:
+    vector = np.ones(2**24, np.float32)
     path = write_table(
         tmp_path / f"a.{suffix}", {"unit": [1], "x": pa.ListArray.from_arrays([0, len(vector)], vector)}
     )

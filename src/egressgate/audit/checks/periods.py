@@ -9,7 +9,7 @@ from egressgate.api.witness import is_listed_head
 from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.commands import Forfeit, SetBudget
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import UNKNOWN_ROOT, Roster, TreeHead
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
@@ -61,6 +61,8 @@ def list_periods(history: SiteHistory, receipts: ReceiptIndex) -> list[PeriodRow
         own_rows = _list_logged_periods(log) + _list_lost_periods(history, generation, receipts)
         if (recovery_date := log.state.closed_through) is not None:
             _align_first_period(rows, own_rows, recovery_date)
+        if (forfeit := log.state.forfeit) and forfeit.amount and own_rows:
+            _continue_period(rows, own_rows[0], forfeit)
         for row in own_rows:
             if (earlier := rows.setdefault((row.start, row.end), row)) is not row:
                 earlier.forfeit_budget(row)
@@ -92,6 +94,19 @@ def _align_first_period(
             row.start = start
 
 
+def _continue_period(
+    rows: dict[tuple[datetime.date, datetime.date], PeriodRow], first_row: PeriodRow, forfeit: Forfeit
+) -> None:
+    """Replace a row of `rows` with `first_row`, the period that was charged the amount of `forfeit`."""
+    if (continued := rows.pop((first_row.start, first_row.end), None)) is not None:
+        first_row.rho_spent = max(first_row.rho_spent, continued.rho_spent)
+        first_row.release_count += continued.release_count
+        first_row.privacy_units = list(dict.fromkeys(continued.privacy_units + first_row.privacy_units))
+    for row in rows.values():  # The lost entries may lie in a period that ended before the recovery.
+        if forfeit.receipted_period and row.end > convert_to_date(forfeit.receipted_period.start):
+            row.is_lower_bound = True
+
+
 def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
     rows: dict[int, PeriodRow] = {}
     indexes = list(log.snapshots)
@@ -118,6 +133,8 @@ def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptI
         for lost in list_lost_generations(history)
     ):
         return []
+    if successor.state.forfeit and successor.state.forfeit.amount and successor.state.period:
+        return []  # The successor's first period has their charge.
     # The lost entries may branch off anywhere after the last receipt.
     copy, delivered_size = history.copies[generation], receipts.get_delivered_size(generation)
     states = {index: state for index, state in copy.snapshots.items() if state.period}
@@ -260,7 +277,7 @@ def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
 
     A shortfall is no violation, because this auditor may hold entries that the owner has lost.
     """
-    assessment, earlier_end = Assessment(), 0
+    assessment, earlier_end, last_period = Assessment(), 0, None
     for generation, log in history.copies.items():
         periods = [state.period for state in log.snapshots.values() if state.period]
         if periods and periods[0].end < earlier_end:
@@ -269,7 +286,14 @@ def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
                 f"a period of an earlier generation lasts until {convert_to_date(earlier_end)}"
             )
             assessment.warnings.append(Finding("forfeit-understated", detail))
+        elif periods and last_period and _omits_spend(periods[0], last_period):
+            detail = (
+                f"generation {generation} continues a period with rho {periods[0].rho_spent} spent, but "
+                f"an earlier generation had spent {last_period.rho_spent}"
+            )
+            assessment.warnings.append(Finding("forfeit-understated", detail))
         earlier_end = max([earlier_end, *(period.end for period in periods)])
+        last_period = log.state.period or last_period
     ledger = history.newest_copy.state if history.newest_copy else None
     if (
         ledger
@@ -293,6 +317,11 @@ def assess_forfeits(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
             )
             assessment.warnings.append(Finding("lifetime-understated", detail))
     return assessment
+
+
+def _omits_spend(first: Period, earlier: Period) -> bool:
+    """Return whether a successor's `first` period continues `earlier` with more than the rest of its cap."""
+    return not first.is_forfeited and first.start < earlier.end and first.rho_spent < earlier.rho_spent
 
 
 def _list_overrides(log: LogCopy[State]) -> list[tuple[int, Roster, TreeHead]]:

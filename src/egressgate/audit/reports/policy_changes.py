@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
 from egressgate.audit.checks.receipts import ReceiptIndex
+from egressgate.audit.reports.formatting import format_rho
 from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import compute_digest
@@ -264,7 +265,13 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
             )
         case commands.StartSuccessor():
             settings = [_describe_action(setting, state) for setting in _list_settings(action)]
-            return ". ".join(["Began paused, with the open period forfeited", *settings])
+            amount = action.forfeit.amount
+            subject = f"rho {format_rho(amount.lost_rho)}" if amount else "the open period"
+            return ". ".join([f"Began paused, with {subject} forfeited", *settings])
+        case commands.SetReplayKey():
+            return (
+                f"Enabled replay with the key {action.public_key}" if action.public_key else "Disabled replay"
+            )
         case commands.SetRetention():
             windows = "their windows" + (f", up to window {action.last_window}" if action.last_window else "")
             return f"Set the vendor's retention of payloads to {action.days:,} days after {windows}"
