@@ -131,7 +131,7 @@ class UnreachableError(UnavailableError):
 class ActionNeededError(UnavailableError):
     """A retry succeeds only after the action that the message names, so no client waits for it."""
 
-    check = "action-needed"  # Its `code` is inherited, because a client of 0.4.0 discards an unknown one.
+    check = "action-needed"
 
 
 class NotLeaderError(UnavailableError):

@@ -36,7 +36,7 @@ def call_nodes(cluster: RunningCluster, config_file: Path, names, endpoint, mess
 def assert_refused(cluster: RunningCluster, config_file: Path, names) -> None:
     for name in names:
         is_shard = name.startswith("shard")
-        endpoint = vendor.READ_INVENTORY if is_shard else vendor.READ_VERSION
+        endpoint = vendor.READ_INVENTORY if is_shard else vendor.DESCRIBE_VERSION
         message = Empty() if is_shard else vendor.VersionRequest(version=1)
         with pytest.raises(AuthorizationError, match="revoked this operator certificate"):
             call_nodes(cluster, config_file, [name], endpoint, message)

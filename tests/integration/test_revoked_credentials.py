@@ -74,7 +74,7 @@ class Thief:
     async def use_operator_certificate(self, node: Node) -> None:
         request = (vendor.READ_INVENTORY, Empty())
         if node.role == "model-log":
-            request = (vendor.READ_VERSION, vendor.VersionRequest(version=1))
+            request = (vendor.DESCRIBE_VERSION, vendor.VersionRequest(version=1))
         await call_with_certificate(build_tls_config(self._vendor / "operator/tls"), node, *request)
 
     async def use_reader_key(self, key_path: str, node: Node) -> None:

@@ -4,9 +4,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from egressgate.api.recovery import COMPARE_TREE, GET_RECOVERY_PROGRESS
 from egressgate.errors import NotFoundError
-from egressgate.transport.router import Router
 from egressgate.witness.service import WitnessService
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin import vendor_credentials as vendor_credentials  # It registers its steps.
@@ -90,18 +88,6 @@ CASES = {
 def test_recovery_keeps_what_any_source_shows(name: str) -> None:
     successor_count, steps = CASES[name]
     assert run_steps(0, parse_steps(steps)).counts["successors"] == successor_count
-
-
-@pytest.mark.parametrize("name", ["sequence-number-is-reused", "only-the-auditor-has-releases"])
-def test_recovery_works_through_a_leader_without_its_endpoints(monkeypatch, name: str) -> None:
-    add_endpoint = Router.add_endpoint
-
-    def add_released_endpoint(router: Router, endpoint, *arguments) -> None:
-        if endpoint not in (COMPARE_TREE, GET_RECOVERY_PROGRESS):
-            add_endpoint(router, endpoint, *arguments)
-
-    monkeypatch.setattr(Router, "add_endpoint", add_released_endpoint)
-    test_recovery_keeps_what_any_source_shows(name)
 
 
 @pytest.mark.parametrize("first_branch", ["release 0; release 1; release 2", "release 0"])

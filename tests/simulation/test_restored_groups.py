@@ -9,9 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.api.recovery import PendingRestore
+from egressgate.api.recovery import BEGIN_RECOVERY, PendingRestore
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.period import convert_to_date
+from egressgate.owner.session import LogSession
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.transport.config import load_config, write_config
@@ -73,8 +74,14 @@ def test_owner_stops_a_gate_that_waits_for_its_recovery(simulation: Simulation) 
 
 @run_check_after("deploy node-backup; backup a; restore a gate")
 def test_recovery_exits_with_75_if_the_restore_id_changes(simulation: Simulation) -> None:
-    former_restore = PendingRestore(restore_id=bytes(16))
-    with mock.patch("egressgate.owner.client.fetch_pending_restore", return_value=former_restore):
+    call_endpoint = LogSession.call_endpoint
+
+    async def call_with_former_restore(session: LogSession, endpoint, *arguments):
+        if endpoint is BEGIN_RECOVERY:
+            return PendingRestore(restore_id=bytes(16))
+        return await call_endpoint(session, endpoint, *arguments)
+
+    with mock.patch.object(LogSession, "call_endpoint", call_with_former_restore):
         result = actions.recover_gate(simulation)
     assert result.exit_code == 75 and "run the command again" in str(result), result
     assert_release_waits_for_recovery(simulation)

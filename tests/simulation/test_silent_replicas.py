@@ -5,7 +5,6 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from egressgate.api.stop import STOP
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import ActivateFormat
 from egressgate.owner.recovery import recover_log, restore_stop_before_refill
@@ -55,22 +54,6 @@ async def test_releaser_repeats_the_stop_while_a_replica_is_silent(site: Simulat
     await empty_gates_and_stop_follower(site)
     await site.refill_log()
     assert await release_window(site, releaser) == REFUSED
-
-
-@simulate_owner
-async def test_recovery_fails_if_a_leader_of_0_5_0_refuses_the_stop(site, session) -> None:
-    await submit_stop(session)
-    restore_hosts(site.gates)
-    call_gate = session.client.call
-
-    async def call_released_leader(endpoint, *arguments):
-        if endpoint is STOP:
-            raise UpgradeNeededError("the feature stop needs every replica to be upgraded")
-        return await call_gate(endpoint, *arguments)
-
-    session.client.call = call_released_leader
-    with pytest.raises(UnavailableError, match="stop was not repeated"):
-        await restore_stop_before_refill(session)
 
 
 @simulate_owner

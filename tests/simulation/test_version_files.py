@@ -17,12 +17,11 @@ from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.versions import initialize_model, merge_releases, revert_model
 from egressgate.api import model_log, shard, vendor
 from egressgate.api.merge_state import MergeReport
-from egressgate.errors import RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.plan import decode_plan
-from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request, Response
@@ -256,10 +255,10 @@ async def test_files_of_an_aborted_upload_are_deleted(deployment: Deployment, _:
 
 
 @simulate_deployment
-async def test_version_from_a_rolling_upgrade_is_inline_and_is_pulled_in_chunks(
+async def test_large_inline_version_of_an_earlier_release_is_pulled_in_chunks(
     deployment: Deployment, _: SiteClients
 ) -> None:
-    with patch.object(FeatureNegotiator, "require_feature", side_effect=UpgradeNeededError("upgrade needed")):
+    with patch("egressgate.aggregator.model_log_client.MAX_INLINE_PAYLOAD_BYTES", 2**25):
         operator = await start_with_large_version(deployment)
     assert not any(host.program.log.store.files.leaves for host in operator.hosts)
     await merge_releases(operator.open_session(60), "next")

@@ -16,6 +16,7 @@ from egressgate.api import gate, model_log, shard, witness
 from egressgate.api.log import Leaves
 from egressgate.api.payloads import Chunks
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalReply
+from egressgate.api.stop import GET_STOP, StopState
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
@@ -306,7 +307,11 @@ class FakeSite:
         async def get_policy(*_):
             return gate.PolicyReply(ledger=self.log.ledger, last_witnessed=None, halt_reason=self.halt_reason)
 
+        async def get_stop(*_):
+            return StopState(stop=None, delay_reason=None)
+
         router = Router()
+        router.add_endpoint(GET_STOP, get_stop, None)
         router.add_endpoint(gate.READ_HEAD, read_head, None)
         router.add_endpoint(gate.READ_LEAVES, read_leaves, None)
         router.add_endpoint(gate.READ_RECEIPTS, read_receipts, None)

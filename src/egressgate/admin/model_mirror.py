@@ -1,7 +1,6 @@
 """The operator's side of the model log's mirror: recovery from it, and its addition to an older log."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,7 +16,7 @@ from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.restores import FINISH_MODEL_RECOVERY, SiteMoves
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.node.waiting import open_task_scope
@@ -105,10 +104,9 @@ async def _restore_moves(session: Session, config: OperatorConfig) -> None:
             f"when each shard in operator.toml answers, or remove a retired one there: {error}"
         ) from error
     notes = {note for inventory in inventories for note, epoch in inventory.enrolments.items() if epoch}
-    with contextlib.suppress(NotFoundError):  # A leader of 0.5.0 stores no moves.
-        await session.model_log_client.call_leader(
-            FINISH_MODEL_RECOVERY, SiteMoves(enrolments=tuple(sorted(notes)))
-        )
+    await session.model_log_client.call_leader(
+        FINISH_MODEL_RECOVERY, SiteMoves(enrolments=tuple(sorted(notes)))
+    )
 
 
 def _open_archive(config_file: Path) -> Archive | None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, StopVerdict
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
@@ -18,7 +18,6 @@ from egressgate.transport.interfaces import CheckServer, PeerIdentity
 from egressgate.transport.rpc import Call, Endpoint, Reply
 from egressgate.transport.tls import ReloadableContext, create_client_context
 
-_UNREPORTED_VERSION = "0.4.0 or earlier"  # These versions have neither endpoint.
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
@@ -38,9 +37,8 @@ def check_stop(config_file: Path, timeout_seconds: float) -> tuple[str, StopVerd
     config = load_config(config_file, _ListeningNodeConfig)
     try:
         return config.name, call_own_node(config, CHECK_STOP, timeout_seconds)
-    except (NotFoundError, UnavailableError) as error:
-        cause = f"it runs version {_UNREPORTED_VERSION}" if isinstance(error, NotFoundError) else error
-        raise UnavailableError(f"it is unknown whether {config.name} can reboot: {cause}") from error
+    except UnavailableError as error:
+        raise UnavailableError(f"it is unknown whether {config.name} can reboot: {error}") from error
 
 
 def get_local_address(listen: str) -> Address:
@@ -66,10 +64,7 @@ def call_own_node(
 
 
 async def fetch_version(tls: TlsConfig, url: str, timeout_seconds: float) -> str:
-    try:
-        return (await call_node(tls, url, Call(READ_BUILD_INFO, Empty(), None), timeout_seconds)).version
-    except NotFoundError:
-        return _UNREPORTED_VERSION
+    return (await call_node(tls, url, Call(READ_BUILD_INFO, Empty(), None), timeout_seconds)).version
 
 
 async def call_node(

@@ -18,9 +18,7 @@ from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.removed_sites import send_to_shard
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.witness_reader import LogPosition, MirroredSite
-from egressgate.api.log import Empty
 from egressgate.api.site_removal import (
-    CHECK_REMOVAL_SUPPORT,
     READ_REMOVAL_STATUS,
     RemovalStatus,
     RemovalStatusRequest,
@@ -32,7 +30,6 @@ from egressgate.errors import (
     NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, verify_chain
@@ -127,12 +124,6 @@ async def _prepare_removal(
     origin = next((each.origin for each in session.load_enrolments().values() if each.site == site), None)
     if origin is None:
         origin = await _find_dropped_origin(session, site, erases_payloads)
-    try:
-        await session.model_log_client.call_leader(CHECK_REMOVAL_SUPPORT, Empty())
-    except NotFoundError as error:
-        raise UpgradeNeededError(
-            "a removal needs every replica of the model log to be upgraded, and one is older than 0.5.0"
-        ) from error
     version_count = len((await session.model_log_client.fetch_history()).versions)
     chain = await session.model_log_client.fetch_chain()
     logged = find_removal(chain, origin)

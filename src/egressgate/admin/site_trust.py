@@ -15,7 +15,7 @@ from egressgate.admin.trust_files import edit_pem_files, probe_edit
 from egressgate.api.log import Empty
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES
 from egressgate.audit.config import AuditorConfig
-from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.service_proposal import get_vendor_name, is_vendor_witness
@@ -110,8 +110,6 @@ async def _check_nodes(
         member = dataclasses.replace(session, client=GroupClient(http, [url]))
         try:
             reply = await member.call_endpoint(LIST_OUTBOUND_AUTHORITIES, Empty())
-        except NotFoundError:
-            return f"{url} needs an upgrade"
         except UnavailableError as error:
             return str(error)
         return f"{url} still trusts the former authority" if any(map(is_former, reply.certificates)) else None

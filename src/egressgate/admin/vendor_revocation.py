@@ -12,7 +12,7 @@ from egressgate.aggregator.removed_sites import send_to_shard
 from egressgate.aggregator.session import Session, open_session
 from egressgate.api.log import Empty
 from egressgate.api.node_status import LIST_VENDOR_KEYS, VendorKeys
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.ledger.service_proposal import get_key_name, is_vendor_witness
@@ -101,8 +101,6 @@ async def _confirm_witnesses(
 
         try:  # It repeats the request, because a node notices a new file only after a moment.
             await client.call(LIST_VENDOR_KEYS, Empty(), CALL_TIMEOUT_SECONDS, is_stale=lacks_key)
-        except NotFoundError:
-            failures.append(f"{name} needs an upgrade")
         except EgressGateError as error:
             if replies:
                 failures.append(f"{name} lacks the newest vendor key; copy its tls/{REVOCATIONS_FILE_NAME}")

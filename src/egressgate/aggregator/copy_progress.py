@@ -8,7 +8,7 @@ from egressgate.api import vendor
 from egressgate.api.awaited_servers import call_log_endpoint
 from egressgate.api.log import Empty
 from egressgate.authorization.vouching import VouchedGroupClient
-from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.limits import MAX_FILE_CHUNK_COUNT
 from egressgate.transport.group_client import GroupClient
@@ -27,7 +27,7 @@ async def call_while_copying(
     """Repeat `call_leader`, which is idempotent and has `timeout_seconds`, while there is progress."""
 
     async def fetch_progress() -> vendor.CopyProgress | None:
-        with contextlib.suppress(UnavailableError, NotFoundError):  # A replica of 0.4.0 lacks the endpoint.
+        with contextlib.suppress(UnavailableError):
             return await group.call(
                 vendor.READ_COPY_PROGRESS, Empty(), min(timeout_seconds / 2, CALL_TIMEOUT_SECONDS)
             )

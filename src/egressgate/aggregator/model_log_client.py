@@ -11,9 +11,7 @@ from egressgate.aggregator.copy_progress import call_while_copying
 from egressgate.api import model_log, vendor
 from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
 from egressgate.api.merge_state import (
-    READ_MERGE_REPORT,
     READ_MERGE_REPORT_PAGE,
-    READ_WITHDRAWAL_POSITIONS,
     READ_WITHDRAWAL_POSITIONS_PAGE,
     READ_WITHDRAWAL_RANGES,
     STORE_MERGE_REPORT,
@@ -21,7 +19,6 @@ from egressgate.api.merge_state import (
     MergeReport,
     MergeReportFile,
     MergeReportPageRequest,
-    MergeReportRequest,
     PositionPageRequest,
     RegisteredWithdrawal,
     WithdrawalRange,
@@ -34,7 +31,6 @@ from egressgate.errors import (
     InputError,
     NotFoundError,
     UnavailableError,
-    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest, decode_canonical
@@ -59,7 +55,6 @@ from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
 MAX_USAGE_BYTES = 60 * 2**20
-MAX_INLINE_VERSION_BYTES = 32 * 2**20
 MAX_PAGE_COUNT = 1024
 MAX_UPLOAD_COUNT = 8  # Each change of the leader before the commit can need another upload.
 
@@ -126,10 +121,7 @@ class ModelLogClient:
         listing = vendor.VersionList(checkpoint=b"", items=[], release_counts=[])
         for _ in range(MAX_PAGE_COUNT):
             request = vendor.VersionPageRequest(start=len(listing.items))
-            try:
-                page = await self.call_leader(vendor.LIST_VERSIONS_PAGE, request)
-            except NotFoundError:  # A replica of 0.4.0 serves only the whole list.
-                return await self.call_leader(vendor.LIST_VERSIONS, Empty())
+            page = await self.call_leader(vendor.LIST_VERSIONS_PAGE, request)
             listing.items.extend(page.versions.items)
             listing.release_counts.extend(page.versions.release_counts)
             listing.optimizers.update(page.versions.optimizers)
@@ -186,13 +178,10 @@ class ModelLogClient:
 
     async def _fetch_payload(self, version: LoggedVersion) -> bytes:
         request = vendor.VersionRequest(version=version.entry.version)
-        try:
-            payload = (await self.call_leader(vendor.DESCRIBE_VERSION, request)).payload
-            if isinstance(payload, PayloadFile):
-                return bytes(await self._download_chunks(version, None, payload))
-            return payload
-        except NotFoundError:  # A replica of 0.4.0 serves only the whole payload.
-            return (await self.call_leader(vendor.READ_VERSION, request)).payload
+        payload = (await self.call_leader(vendor.DESCRIBE_VERSION, request)).payload
+        if isinstance(payload, PayloadFile):
+            return bytes(await self._download_chunks(version, None, payload))
+        return payload
 
     async def fetch_usage(self, version: LoggedVersion) -> FleetUsage:
         if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
@@ -253,10 +242,7 @@ class ModelLogClient:
         positions: dict[str, RegisteredWithdrawal] = {}
         for _ in range(MAX_PAGE_COUNT):
             request = PositionPageRequest(after_origin=max(positions, default=""))
-            try:
-                page = await self.call_leader(READ_WITHDRAWAL_POSITIONS_PAGE, request)
-            except NotFoundError:  # A replica of 0.4.0 serves only the whole list.
-                return (await self.call_leader(READ_WITHDRAWAL_POSITIONS, Empty())).positions
+            page = await self.call_leader(READ_WITHDRAWAL_POSITIONS_PAGE, request)
             positions.update(page.positions)
             if not page.has_more:
                 return positions
@@ -265,24 +251,15 @@ class ModelLogClient:
     async def store_merge_report(self, report: MergeReport) -> None:
         if len(data := msgspec.msgpack.encode(report)) > MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES:
             request = MergeReportFile(file=describe_payload(data))
-            with contextlib.suppress(UpgradeNeededError):
-                await self._submit_files(
-                    {request.file: data}, lambda: self.call_leader(STORE_MERGE_REPORT_FILE, request)
-                )
-                return
-        await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
+            await self._submit_files(
+                {request.file: data}, lambda: self.call_leader(STORE_MERGE_REPORT_FILE, request)
+            )
+        else:
+            await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
 
     async def fetch_merge_report(self, version: LoggedVersion) -> MergeReport | None:
         """Return None for a merge by release 0.3.0, and for a version that `model recover` has refilled."""
-        digest = version.entry.manifest_sha256
-        with contextlib.suppress(NotFoundError):
-            return await self._download_report(digest)
-        with contextlib.suppress(NotFoundError):  # A leader of 0.4.0 serves only the whole report.
-            return await self.call_leader(READ_MERGE_REPORT, MergeReportRequest(manifest_sha256=digest))
-        return None
-
-    async def _download_report(self, manifest_sha256: str) -> MergeReport | None:
-        data = bytearray()
+        manifest_sha256, data = version.entry.manifest_sha256, bytearray()
         while len(data) <= MAX_BATCH_BYTES:
             request = MergeReportPageRequest(manifest_sha256=manifest_sha256, offset=len(data))
             if not (page := await self.call_leader(READ_MERGE_REPORT_PAGE, request)).data:
@@ -295,15 +272,9 @@ class ModelLogClient:
     async def submit_version(self, payload: VersionPayload, evidence: UsageEvidence) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
         check_usage_size(payload)
-        if (
-            size_bytes := count_usage_bytes(payload) + sum(map(len, payload.files))
-        ) > MAX_INLINE_PAYLOAD_BYTES:
+        if count_usage_bytes(payload) + sum(map(len, payload.files)) > MAX_INLINE_PAYLOAD_BYTES:
             version, contents = split_version(payload)
-            try:
-                return await self._submit_files(contents, lambda: self._submit_record(version, evidence))
-            except UpgradeNeededError:  # Until a rolling upgrade ends, the record holds the whole version.
-                if size_bytes > MAX_INLINE_VERSION_BYTES:
-                    raise
+            return await self._submit_files(contents, lambda: self._submit_record(version, evidence))
         return await self._submit_record(payload, evidence)
 
     async def _submit_files(
@@ -320,12 +291,7 @@ class ModelLogClient:
 
     async def _submit_record(self, version: StoredVersion, evidence: UsageEvidence) -> None:
         request = vendor.VersionSubmission(payload=msgspec.msgpack.encode(version), evidence=evidence)
-        try:
-            await self.call_leader(vendor.SUBMIT_VERSION, request)
-        except VerificationError as error:
-            if "not a valid EncodedVersion" not in error.detail:  # The reply of a replica of 0.4.0.
-                raise
-            await self.call_leader(vendor.SUBMIT_VERSION, vendor.VersionSubmission(payload=request.payload))
+        await self.call_leader(vendor.SUBMIT_VERSION, request)
 
     async def _upload_file(self, file: PayloadFile, data: bytes) -> None:
         async def send_range(chunks: range) -> list[int]:
@@ -334,10 +300,7 @@ class ModelLogClient:
             )
             return (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
 
-        try:
-            await upload_chunks(file, send_range, self._timeout_seconds, ())  # A revert's files are stored.
-        except NotFoundError as error:
-            raise UpgradeNeededError("upgrade needed: a replica of the model log stores no files") from error
+        await upload_chunks(file, send_range, self._timeout_seconds, ())  # A revert's files are stored.
 
     async def report_serials(self) -> None:
         await self._group.report_serials(self._timeout_seconds)

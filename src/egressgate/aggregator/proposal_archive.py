@@ -52,7 +52,7 @@ class _TargetedFile(_ArchiveFile, frozen=True):
 
 class _PageFile(_ArchiveFile, frozen=True):
     proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
-    second_signatures: dict[int, str] = {}  # Outside the notes, so that 0.5.0 can parse those.
+    second_signatures: dict[int, str] = {}  # By slot, outside the notes.
 
 
 Contents = TypeVar("Contents", _PlanProposalFile, _TargetedFile, _PageFile)

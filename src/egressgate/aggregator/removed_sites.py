@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from egressgate.aggregator.session import Session
 from egressgate.api.rosters import ADD_VENDOR_ROSTER, add_rosters
-from egressgate.errors import EgressGateError, NotFoundError
+from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.site_removal import find_removal
@@ -33,8 +33,6 @@ async def send_to_shard(
     send_page = functools.partial(client.call, ADD_VENDOR_ROSTER, timeout_seconds=timeout_seconds)
     try:
         await add_rosters(send_page, model_chain.notes, model_chain.roster.epoch)
-    except NotFoundError:
-        return f"{mirror.shard} needs an upgrade"
     except EgressGateError as error:
         return f"{mirror.shard} has not confirmed it: {error}"
     return None

@@ -13,7 +13,7 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.session import Session
 from egressgate.api.log import Empty
 from egressgate.api.restores import READ_RESTORE_TIME
-from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Mirror
 from egressgate.transport.group_client import ShardClient
 
@@ -27,10 +27,7 @@ async def fail_restored_mirrors(
     Witnesses alone prove nothing, because the lost entries may have overridden them.
     `head_reads` are as in `fail_lost_withdrawals`.
     """
-    try:
-        restore_time = (await session.model_log_client.call_leader(READ_RESTORE_TIME, Empty())).time
-    except NotFoundError:  # A leader of 0.5.0 records no restore.
-        return
+    restore_time = (await session.model_log_client.call_leader(READ_RESTORE_TIME, Empty())).time
     if restore_time is None:
         return
     older_reads = [
@@ -65,8 +62,6 @@ async def _fetch_restore_time(session: Session, shard: Mirror, default_time: int
         try:
             group = ShardClient(session.http, [url])
             return (await group.call(READ_RESTORE_TIME, Empty(), session.witness_timeout_seconds)).time
-        except NotFoundError:
-            return None
         except UnavailableError:
             return default_time
 

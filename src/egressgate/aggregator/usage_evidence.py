@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from egressgate.aggregator.session import Session
 from egressgate.api.usage_evidence import CONFIRM_USAGE, ClaimsRequest, UsageEvidence, batch_claims
-from egressgate.errors import ConflictError, NotFoundError, UnavailableError
+from egressgate.errors import ConflictError, UnavailableError
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.transport.group_client import ShardClient
@@ -40,8 +40,6 @@ async def _fetch_confirmations(session: Session, mirror: Mirror, claims: list[Us
             reply = await group.call(
                 CONFIRM_USAGE, ClaimsRequest(claims=batch), session.shard_timeout_seconds
             )
-        except NotFoundError:  # A replica of 0.4.0 lacks the endpoint. The model log decides.
-            break
         except UnavailableError as error:
             raise ConflictError(f"{mirror.shard} became unreachable during the merge: {error}") from error
         if reply.unproven_sites or reply.confirmation is None:

@@ -4,7 +4,6 @@ from collections.abc import Iterable
 
 from egressgate.aggregator.session import Session
 from egressgate.api.used_shards import RECORD_USED_SHARDS, UsedShards
-from egressgate.errors import NotFoundError
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 
@@ -17,7 +16,4 @@ async def record_used_shards(session: Session, enrolment_notes: Iterable[str]) -
         if (mirror := parse_statement(note, Enrolment).body.mirror)
     }
     request = UsedShards(enrolments=list(notes.values()))
-    try:
-        return (await session.model_log_client.call_leader(RECORD_USED_SHARDS, request)).enrolments
-    except NotFoundError:  # The leader has version 0.5.0. The next `rebuild_registry` records them.
-        return []
+    return (await session.model_log_client.call_leader(RECORD_USED_SHARDS, request)).enrolments

@@ -15,7 +15,7 @@ class AwaitedServersReply(log.Message, frozen=True, kw_only=True):
     description: str  # Each URL with its cause. It is empty if no request is overdue.
 
 
-# Role owner on a gate, and operator on the model log. Leader only. A leader of 0.5.0 lacks it.
+# Role owner on a gate, and operator on the model log. Leader only.
 GET_AWAITED_SERVERS = Endpoint("/v1/awaited-servers", log.Empty, AwaitedServersReply)
 
 

@@ -104,7 +104,7 @@ class ReleaseReply(Message, frozen=True, kw_only=True):
 class CommandRequest(Message, frozen=True, kw_only=True):
     command: str  # An owner-signed `Command`.
     payload: bytes = b""
-    # A budget that follows the budget `command`, and commits in the same record. Version 0.5.0 rejects it.
+    # A budget that follows the budget `command`, and commits in the same record.
     next_command: str | msgspec.UnsetType = msgspec.UNSET
 
 

@@ -56,15 +56,12 @@ class WithdrawalProof(ChainRequest, frozen=True, kw_only=True):
     checkpoint: bytes
 
 
-class WithdrawalPositions(Message, frozen=True, kw_only=True):
-    positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
-
-
 class PositionPageRequest(Message, frozen=True, kw_only=True):
     after_origin: str  # The greatest one of the previous page, or empty.
 
 
-class PositionPage(WithdrawalPositions, frozen=True, kw_only=True):
+class PositionPage(Message, frozen=True, kw_only=True):
+    positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
     has_more: bool
 
 
@@ -92,15 +89,12 @@ class MergeReport(Message, frozen=True, kw_only=True):
     checked_withdrawals: Positions
 
 
-class MergeReportRequest(Message, frozen=True, kw_only=True):
-    manifest_sha256: Digest
-
-
 class MergeReportFile(Message, frozen=True, kw_only=True):
     file: PayloadFile  # An encoded `MergeReport`.
 
 
-class MergeReportPageRequest(MergeReportRequest, frozen=True, kw_only=True):
+class MergeReportPageRequest(Message, frozen=True, kw_only=True):
+    manifest_sha256: Digest
     offset: Count
 
 
@@ -119,12 +113,10 @@ READ_SITE_WITHDRAWALS = Endpoint(
 )
 
 # Role operator.
-READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)
 READ_WITHDRAWAL_POSITIONS_PAGE = Endpoint("/v1/withdrawal-positions-page", PositionPageRequest, PositionPage)
 READ_WITHDRAWAL_RANGES = Endpoint("/v1/withdrawal-ranges", Empty, WithdrawalRanges)
 # Idempotent. It precedes the submission of the version.
 STORE_MERGE_REPORT = Endpoint("/v1/store-merge-report", MergeReport, Empty, MAX_BATCH_BYTES)
-READ_MERGE_REPORT = Endpoint("/v1/merge-report", MergeReportRequest, MergeReport)
 # Like `STORE_MERGE_REPORT`, after `UPLOAD_VERSION_CHUNKS`. NotFoundError unless the leader has the file.
 STORE_MERGE_REPORT_FILE = Endpoint(
     "/v1/store-merge-report-file", MergeReportFile, Empty, MAX_CHUNK_REQUEST_BYTES

@@ -61,10 +61,6 @@ class ModelDescription(Message, frozen=True, kw_only=True):
     file: PayloadFile  # Its `sha256` must be the manifest's `model_sha256`.
 
 
-class Model(Message, frozen=True, kw_only=True):
-    model: bytes  # A safetensors file. Check it with `lineage.manifest.verify_model`.
-
-
 # Unsigned, because the caller verifies the contents.
 READ_MODEL_HEAD = Endpoint(
     "/v1/model-head", ModelHeadRequest, ModelHead, headers=((PENDING_VERSION_HEADER, "1"),)
@@ -76,5 +72,3 @@ READ_ROSTER_COUNT = Endpoint(
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
 DESCRIBE_MODEL = Endpoint("/v1/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
 READ_MODEL_CHUNKS = Endpoint("/v1/model-chunks", ModelChunksRequest, Chunks, MAX_ROSTER_CHAIN_BYTES)
-# The whole model, for sites of 0.4.0.
-READ_MODEL = Endpoint("/v1/model", ModelRequest, Model, MAX_ROSTER_CHAIN_BYTES)

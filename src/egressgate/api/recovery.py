@@ -43,7 +43,7 @@ RESTORED_REASON = (
     "of version 0.6.0 or later"
 )
 
-# Role owner. Leader only. A leader of 0.5.0 lacks them.
+# Role owner. Leader only.
 READ_PENDING_RESTORE = Endpoint("/v1/pending-restore", Empty, PendingRestore)  # Also role releaser.
 BEGIN_RECOVERY = Endpoint("/v1/begin-recovery", Empty, PendingRestore)
 # It takes the reply of `BEGIN_RECOVERY`. ConflictError if the group was restored since.

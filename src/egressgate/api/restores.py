@@ -13,7 +13,6 @@ class SiteMoves(Message, frozen=True, kw_only=True):
     enrolments: tuple[str, ...]  # The signed enrolment of each move that a shard has listed.
 
 
-# Version 0.5.0 lacks all three.
 # Role operator. The model log's leader answers for its group, and a shard's replica from `LossRecord`.
 READ_RESTORE_TIME = Endpoint("/v1/restore-time", Empty, RestoreTime)
 # Role operator. The last step of `model recover`, with the moves on every shard of `operator.toml`.

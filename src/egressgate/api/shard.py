@@ -31,7 +31,7 @@ MIN_ENTRY_BYTES = 64
 # With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
 MAX_RANGE_BYTES = 896 * 2**10
 MAX_MISSING_INDEX_COUNT = 64  # In one `MirrorHead`.
-# Starts the message of a 503. Gates of 0.3.0 would discard the reason of an unknown error code.
+# Starts the message of a 503.
 QUOTA_REFUSAL_PREFIX = "site quota exceeded: "
 
 

@@ -13,7 +13,7 @@ class RemovalStatus(Message, frozen=True, kw_only=True):
     is_erased: bool  # No payload is on the disk of a majority, or of any other replica that answers.
 
 
-# The operator only, at the model log's leader. UpgradeNeededError unless every replica enforces removals.
+# The operator only, at the model log's leader. Only a command line of 0.6.0 calls it.
 CHECK_REMOVAL_SUPPORT = Endpoint("/v1/removal-support", Empty, Empty)
 # The operator only, at a shard. It waits for no removal.
 READ_REMOVAL_STATUS = Endpoint("/v1/removal-status", RemovalStatusRequest, RemovalStatus)

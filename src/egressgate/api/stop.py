@@ -35,7 +35,7 @@ class StopReply(Message, frozen=True, kw_only=True):
     has_more_releases: bool  # The list ends at MAX_LISTED_RELEASE_COUNT.
 
 
-# Role owner. Leader only. A leader of 0.5.0 raises UpgradeNeededError until every replica has answered it.
+# Role owner. Leader only.
 STOP = Endpoint("/v1/stop", Empty, StopReply)
 # Roles auditor and owner. Leader only.
 GET_STOP = Endpoint("/v1/stop-state", Empty, StopState)

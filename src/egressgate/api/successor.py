@@ -28,9 +28,8 @@ def summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> Bra
     return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
-class PredecessorQuery(Message, frozen=True, kw_only=True, omit_defaults=True):
-    # A command of 0.5.0 omits it, and gets the option of the last refills. A leader of 0.5.0 rejects it.
-    skips_lost_witnesses: bool | None = None
+class PredecessorQuery(Message, frozen=True, kw_only=True):
+    skips_lost_witnesses: bool = False
 
 
 class Predecessor(Message, frozen=True, kw_only=True):

@@ -15,5 +15,5 @@ class UsedShards(Message, frozen=True, kw_only=True):
     enrolments: Annotated[list[str], msgspec.Meta(max_length=MAX_USED_SHARD_COUNT)]
 
 
-# Role operator. Idempotent. The reply has the last enrolment of every shard. A model log of 0.5.0 lacks it.
+# Role operator. Idempotent. The reply has the last enrolment of every shard.
 RECORD_USED_SHARDS = Endpoint("/v1/used-shards", UsedShards, UsedShards, 2**21)

@@ -207,12 +207,9 @@ class VersionRequest(Message, frozen=True, kw_only=True):
     version: ModelVersion
 
 
-class EncodedVersion(Message, frozen=True, kw_only=True):
+class VersionSubmission(Message, frozen=True, kw_only=True, omit_defaults=True):
     payload: bytes  # A `StoredVersion`.
-
-
-class VersionSubmission(EncodedVersion, frozen=True, kw_only=True, omit_defaults=True):
-    evidence: UsageEvidence | None = None  # Version 0.4.0 neither sends nor accepts it.
+    evidence: UsageEvidence | None = None
 
 
 class VersionDescription(Message, frozen=True, kw_only=True):
@@ -249,7 +246,6 @@ READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)
 PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
 
 # The model log.
-LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
 LIST_VERSIONS_PAGE = Endpoint("/v1/versions-page", VersionPageRequest, VersionPage)
 # Unlike the chain of a model head, it includes the rosters that are not witnessed yet.
 READ_COMMITTED_CHAIN = Endpoint("/v1/committed-chain", Empty, RosterView)
@@ -258,7 +254,6 @@ READ_ROSTER_ENTRIES = Endpoint("/v1/roster-entries", Empty, RosterEntries)
 RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 # Idempotent. No later reservation returns a slot below `next_slot`.
 RECORD_SLOTS = Endpoint("/v1/record-slots", AssignedSlots, Empty)
-READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
 DESCRIBE_VERSION = Endpoint("/v1/version-description", VersionRequest, VersionDescription)
 READ_COPY_PROGRESS = Endpoint("/v1/copy-progress", Empty, CopyProgress)
 READ_VERSION_CHUNKS = Endpoint("/v1/version-chunks", VersionChunksRequest, Chunks)

@@ -151,11 +151,11 @@ REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
 READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)
 # The same for several logs.
 READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
-# Unsigned, at a shard, for a witness's stop check. A shard of 0.5.0 lacks it.
+# Unsigned, at a shard, for a witness's stop check.
 READ_CLOSURE = Endpoint("/v1/closure", LogQuery, Closure)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
-# The same by digest. A witness of 0.5.0 lacks it.
+# The same by digest.
 FIND_DIFFERING_LOGS = Endpoint("/v1/differing-logs", LogRoots, DifferingLogs)
 # Between witnesses. The reply has the tokens of the key that signed the request, and then the unsigned ones.
 EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)

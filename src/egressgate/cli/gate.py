@@ -167,8 +167,7 @@ def _describe_recovery(recovery: Recovery) -> str:
         f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
         *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),
         f"The successor log {successor.origin} has the strictest limits and all the withdrawals that "
-        "the gate, the mirror, the owner's archive and the auditor's state show. Its auditors need version "
-        "0.5.0 or later.",
+        "the gate, the mirror, the owner's archive and the auditor's state show.",
     ]
     if names := ", ".join(successor.differing_settings or ()):
         lines.append(f"Those sources differ in: {names.replace('_', ' ')}.")

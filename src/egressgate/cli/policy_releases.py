@@ -10,7 +10,6 @@ import typer
 
 from egressgate.admin.withdrawal import audit_withdrawal, complete_withdrawal
 from egressgate.api.log import Acknowledgement
-from egressgate.api.stop import StopReply
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -72,11 +71,7 @@ def pause_releases(
             action = "Nothing more is needed, because the gate logs the stop by itself."
         text = f"The signed pause is not witnessed yet: {pause.delay_reason}. {action}"
     result |= {"is_signed": pause.is_signed, "delay_reason": pause.delay_reason}
-    if pause.stop is None:
-        result |= dict.fromkeys(StopReply.__struct_fields__)
-        text += "\nCommitted releases will still leave. `egressgate audit` lists them."
-    else:
-        result |= msgspec.structs.asdict(pause.stop)
+    result |= msgspec.structs.asdict(pause.stop)
     print_result(result, text, is_json)
 
 

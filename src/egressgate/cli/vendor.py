@@ -195,11 +195,6 @@ def _describe_removal(result: site_removal.RemovalResult) -> Iterator[str]:
         yield "No shard has an entry of it."
     elif result.is_erased:
         yield f"Erased its payloads from {shards}."
-        if is_legacy:
-            yield (
-                f"Its log has format {result.log_format}: its auditors of 0.4.0 or earlier need every "
-                "mirrored payload, and must upgrade. Other sites' auditors are unaffected."
-            )
     else:
         yield f"Its payloads stay on {shards}; --erase deletes them."
         if is_legacy:

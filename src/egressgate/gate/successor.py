@@ -32,9 +32,7 @@ async def read_predecessor(log: GateLog, query: PredecessorQuery) -> Predecessor
     await log.confirm_leadership()
     if log.halt_reason is not None and not log.refiller.has_refilled():
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
-    if (skips_lost_witnesses := query.skips_lost_witnesses) is None:
-        skips_lost_witnesses = log.refiller.has_lost_witnesses
-    with log.refiller.apply_options(RecoveryOptions(skips_lost_witnesses)):
+    with log.refiller.apply_options(RecoveryOptions(query.skips_lost_witnesses)):
         return await _build_predecessor(log)
 
 

@@ -45,7 +45,7 @@ def select_site_note(stored_note: str) -> str:
 
 
 def split_signatures(stored_notes: Mapping[int, str]) -> tuple[dict[int, str], dict[int, str]]:
-    """Return by slot the site's note, which 0.5.0 can parse, and any signature lines that follow it."""
+    """Return by slot the site's note, and any signature lines that follow it."""
     site_notes = {slot: select_site_note(note) for slot, note in stored_notes.items()}
     further_lines = {
         slot: b"".join(line.encode() for line in lines).decode()

@@ -6,7 +6,6 @@ import msgspec
 
 from egressgate.api.log import MAX_BATCH_BYTES, Empty
 from egressgate.api.merge_state import (
-    READ_MERGE_REPORT,
     READ_MERGE_REPORT_PAGE,
     STORE_MERGE_REPORT,
     STORE_MERGE_REPORT_FILE,
@@ -14,10 +13,9 @@ from egressgate.api.merge_state import (
     MergeReportFile,
     MergeReportPage,
     MergeReportPageRequest,
-    MergeReportRequest,
 )
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.errors import ConflictError, FormatError, InputError, NotFoundError
+from egressgate.errors import ConflictError, FormatError, InputError
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.signedlog.log import SignedLog
@@ -30,7 +28,6 @@ _REPORT_SETTING = "merge-report/1/{}"
 def add_report_routes(router: Router, log: SignedLog[ModelLedger]) -> None:
     router.add_endpoint(STORE_MERGE_REPORT, lambda message, _: _store_report(log, message), OPERATOR_ROLES)
     router.add_endpoint(STORE_MERGE_REPORT_FILE, lambda message, _: _store_file(log, message), OPERATOR_ROLES)
-    router.add_endpoint(READ_MERGE_REPORT, lambda message, _: _read_report(log, message), OPERATOR_ROLES)
     router.add_endpoint(READ_MERGE_REPORT_PAGE, lambda message, _: _read_page(log, message), OPERATOR_ROLES)
 
 
@@ -63,13 +60,6 @@ async def _read_page(log: SignedLog[ModelLedger], request: MergeReportPageReques
     value = log.store.settings.get(_REPORT_SETTING.format(request.manifest_sha256)) or b""
     data = value[request.offset : request.offset + MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES]
     return MergeReportPage(data=data, size_bytes=len(value))
-
-
-async def _read_report(log: SignedLog[ModelLedger], request: MergeReportRequest) -> MergeReport:
-    await log.confirm_leadership()
-    if (report := find_report(log, request.manifest_sha256)) is None:
-        raise NotFoundError(f"the model log has no merge report for the manifest {request.manifest_sha256}")
-    return report
 
 
 def find_report(log: SignedLog[ModelLedger], manifest_sha256: str) -> MergeReport | None:

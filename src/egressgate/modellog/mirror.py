@@ -10,12 +10,10 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 
 from egressgate.api.log import Acknowledgement
 from egressgate.api.shard import MAX_RANGE_BYTES
-from egressgate.api.usage_evidence import CONFIRM_MODEL_USAGE, ModelClaimsRequest
 from egressgate.api.vendor import RosterEntries
 from egressgate.errors import (
     ActionNeededError,
     EgressGateError,
-    NotFoundError,
     NotLeaderError,
     RefusedError,
     UnavailableError,
@@ -31,11 +29,9 @@ from egressgate.modellog.roster_entries import restore_roster_entries
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
-from egressgate.signedlog.outbound import get_mirror
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.transport.chunk_transfer import upload_chunks
-from egressgate.transport.group_client import ShardClient
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
 
 GENERATION = 0
 
@@ -104,42 +100,15 @@ class ModelMirror:
 
     async def raise_proposal_revision(self, revision: int) -> int:
         """Return the higher of `revision` and the mirror's, once the mirror holds it."""
-        async with self._skip_outdated_shard():
+        with self._report_mirror_failure():
             return await self._log.get_mirror().raise_proposal_revision(revision)
-        return revision  # Such a shard holds none.
 
     async def list_unproven_sites(self, claims: list[UsageClaim]) -> list[str]:
         """Return the sites whose claim the mirror's shard does not confirm."""
         if not self.has_mirror:
             return [claim.site for claim in claims]
-        async with self._skip_outdated_shard():
+        with self._report_mirror_failure():
             return await self._log.get_mirror().list_unproven_sites(claims)
-        return []  # The check starts with that shard's upgrade, like revocations.
-
-    @contextlib.asynccontextmanager
-    async def _skip_outdated_shard(self) -> AsyncIterator[None]:
-        """Suppress the block's failure if the shard runs 0.4.0, and so lacks the endpoint."""
-        try:
-            with self._report_mirror_failure():
-                yield
-        except UnavailableError:
-            if not await self._is_shard_outdated():
-                raise
-
-    async def _is_shard_outdated(self) -> bool:
-        """A shard of 0.4.0 does not sign its 404, so only an unsigned call can raise `NotFoundError`."""
-        group = ShardClient(
-            self._log.environment.http, get_mirror(self._log.store.state.chain).urls, fails_fast=True
-        )
-        try:
-            await group.call(
-                CONFIRM_MODEL_USAGE,
-                ModelClaimsRequest(roster_notes=(), generation=GENERATION, claims=[]),
-                CALL_TIMEOUT_SECONDS,
-            )
-        except EgressGateError as error:
-            return isinstance(error, NotFoundError)
-        return False
 
     async def recover_log(self, archived_notes: RosterNotes, entries: RosterEntries | None) -> int:
         """Refill the log from its mirror, and return the number of leaves that it had lost.

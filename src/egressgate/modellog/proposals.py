@@ -27,7 +27,7 @@ _SERIALS_SETTING = "service-proposal-serials/1/{}"
 
 
 def encode_page(notes: dict[int, str]) -> bytes:
-    """Second signatures are in a second zlib stream, which 0.5.0 ignores after a rollback."""
+    """Second signatures are in a second zlib stream."""
     return b"".join(zlib.compress(msgspec.msgpack.encode(part)) for part in split_signatures(notes) if part)
 
 

@@ -1,8 +1,7 @@
 """A replica of the model log as a service. A site is served only the records at its own slot."""
 
-import asyncio
 import dataclasses
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -11,7 +10,6 @@ from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_SITE_WITHDRAWALS,
-    READ_WITHDRAWAL_POSITIONS,
     READ_WITHDRAWAL_POSITIONS_PAGE,
     READ_WITHDRAWAL_RANGES,
     REGISTER_WITHDRAWAL,
@@ -26,7 +24,7 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
 from egressgate.api.used_shards import RECORD_USED_SHARDS
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
-from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.site_removal import find_removal
@@ -42,30 +40,27 @@ from egressgate.modellog.pages import select_page
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.restores import RestoreEndpoints, record_restore
 from egressgate.modellog.roster_entries import read_roster_entries
-from egressgate.modellog.site_rosters import SITE_ROSTERS_FEATURE, SiteRosters
+from egressgate.modellog.site_rosters import SiteRosters
 from egressgate.modellog.slots import record_slots, reserve_slot
 from egressgate.modellog.used_shards import record_used_shards
 from egressgate.modellog.version_reader import VersionReader
-from egressgate.modellog.version_writer import VERSION_FORMAT_FEATURE, VersionWriter
-from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
+from egressgate.modellog.version_writer import VersionWriter
+from egressgate.modellog.withdrawals import WithdrawalRegistry
 from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.signedlog.serial_reports import record_serials
 from egressgate.tlog.keys import VerifierKey
-from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
-MAX_WHOLE_MODEL_BYTES = 64 * 2**20
 _LINEAGE_PAGE_COUNT = 16
 # A reply is built even if its client has gone, so the queue must drain well within a client's timeout.
-_MAX_QUEUED_MODEL_READS = 4
-_MODEL_RETRY_RANGE_SECONDS = (0.5, 3.0)
 
-SITE_REMOVAL_FEATURE = "site-removal"  # A replica without it serves every model to a removed site.
+# Every supported release has these, but a leader of 0.6.0 still requires its followers to report them.
+_BASE_FEATURES = ("withdrawal-positions", "site-rosters", "version-payload/3", "site-removal")
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -84,7 +79,7 @@ class ModelLogService:
             ModelLedger,
             environment,
             peers,
-            [WITHDRAWAL_FEATURE, SITE_ROSTERS_FEATURE, VERSION_FORMAT_FEATURE, SITE_REMOVAL_FEATURE],
+            _BASE_FEATURES,
         )
         self._access = ModelLogAccess(self.log)
         self._mirror = ModelMirror(self.log)
@@ -112,8 +107,6 @@ class ModelLogService:
             ),
             [vendor.SUBMIT_VERSION, vendor.UPLOAD_VERSION_CHUNKS],  # They hold all sites' usage records.
         )
-        self._model_read_lock = asyncio.Lock()
-        self._model_read_semaphore = asyncio.Semaphore(_MAX_QUEUED_MODEL_READS)
 
     async def run(self) -> None:
         leader_tasks = [
@@ -162,11 +155,9 @@ class ModelLogService:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(CHECK_STOP, lambda *_: self.log.check_stop(), ("model-log",))
         router.add_endpoint(CONFIRM_COPY, lambda *_: self.log.confirm_copy(), ("model-log",))
-        router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.LIST_VERSIONS_PAGE, self._read_version_page, roles)
         router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
         router.add_endpoint(vendor.READ_ROSTER_ENTRIES, lambda *_: read_roster_entries(self.log), roles)
-        router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.DESCRIBE_VERSION, self._describe_version, roles)
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._writer.submit_version, roles)
@@ -186,7 +177,6 @@ class ModelLogService:
         )
         add_report_routes(router, self.log)
         RestoreEndpoints(self.log).add_routes(router)
-        router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS_PAGE, self._withdrawals.read_position_page, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
         router.add_endpoint(ADD_VENDOR_ROSTER, self._access.add_rosters, roles)
@@ -201,13 +191,11 @@ class ModelLogService:
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.DESCRIBE_MODEL, self._describe_model, *options)
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
-            router.add_signed(model_log.READ_MODEL, self._read_model, *options)
             router.add_signed(READ_SITE_WITHDRAWALS, self._withdrawals.read_site_withdrawals, *options)
         return _Routes(log_key if reply_key else None, router)
 
     async def _check_removal_support(self, _message: Empty, _: Request) -> Empty:
         self.log.require_leadership()
-        await self.log.features.require_feature(SITE_REMOVAL_FEATURE)
         return Empty()
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
@@ -218,15 +206,8 @@ class ModelLogService:
             has_mirror=self._mirror.has_mirror,
         )
 
-    async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:
-        return (await self._build_version_page(0, list)).versions
-
     async def _read_version_page(self, request: vendor.VersionPageRequest, _: Request) -> vendor.VersionPage:
-        return await self._build_version_page(request.start, select_page)
-
-    async def _build_version_page(
-        self, start: int, select_items: Callable[[Iterable[LineageItem]], list[LineageItem]]
-    ) -> vendor.VersionPage:
+        start = request.start
         await self.log.confirm_leadership()
         self.log.require_complete_log()
         # A version whose client crashed may be committed but not witnessed yet. The next one follows it.
@@ -235,7 +216,7 @@ class ModelLogService:
         checkpoint = self._get_checkpoint()
         versions_by_index = self._index_versions(checkpoint)
         indexes = range(start, checkpoint.size)
-        items = select_items(self._build_item(index, versions_by_index.get(index)) for index in indexes)
+        items = select_page(self._build_item(index, versions_by_index.get(index)) for index in indexes)
         selected = [item for index, item in versions_by_index.items() if start <= index < start + len(items)]
         listing = vendor.VersionList(
             checkpoint=checkpoint.note,
@@ -248,9 +229,6 @@ class ModelLogService:
     async def _read_committed_chain(self, request: Empty, _: Request) -> RosterView:
         await self.log.confirm_leadership()
         return RosterView(roster_notes=self.log.store.state.roster_notes, leader_id=self.log.leader_id)
-
-    async def _read_version(self, request: vendor.VersionRequest, _: Request) -> vendor.EncodedVersion:
-        return vendor.EncodedVersion(payload=self._versions.read_payload(self._find_version(request.version)))
 
     async def _read_version_chunks(self, request: vendor.VersionChunksRequest, _: Request) -> Chunks:
         version, chunks = self._find_version(request.version), range(request.start, request.end)
@@ -325,20 +303,6 @@ class ModelLogService:
         await self._authorize_pull(request, signer)
         version, chunks = self._find_version(request.version), range(request.start, request.end)
         return Chunks(data=await self._versions.read_model_chunks(version, chunks))
-
-    async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
-        if (
-            size_bytes := (await self._describe_model(request, signer)).file.size_bytes
-        ) > MAX_WHOLE_MODEL_BYTES:
-            raise UpgradeNeededError(
-                f"upgrade needed: a model of {size_bytes:,} bytes is served only in chunks"
-            )
-        if self._model_read_semaphore.locked():
-            delay_seconds = self.log.environment.random.uniform(*_MODEL_RETRY_RANGE_SECONDS)
-            raise OverloadedError(f"{_MAX_QUEUED_MODEL_READS} model downloads are queued", delay_seconds)
-        # A reply needs several copies of the model, so one is built at a time, with heartbeats in between.
-        async with self._model_read_semaphore, self._model_read_lock:
-            return model_log.Model(model=await self._versions.read_model(self._find_version(request.version)))
 
     def _get_checkpoint(self) -> StoreCheckpoint:
         self.log.check_serving()

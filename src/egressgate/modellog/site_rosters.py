@@ -32,7 +32,6 @@ from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import STRAGGLER_SECONDS
 
-SITE_ROSTERS_FEATURE = "site-rosters"  # A replica without it ignores the stored links.
 # By origin and first epoch. The value is the links of one request, deflated with the link before them as the
 # dictionary, because every setting is in memory and links repeat most of their text.
 _SETTING_NAME = "site-rosters/1/{}/{}"
@@ -85,7 +84,6 @@ class SiteRosters:
                     await log.commit_setting(_SETTING_NAME.format(origin, start := starts.pop()), None)
             if start < len(notes):
                 await log.commit_setting(_SETTING_NAME.format(origin, start), _encode_links(notes, start))
-        await log.features.require_feature(SITE_ROSTERS_FEATURE)
         return Empty()
 
     async def confirm_rosters(self, message: ChainRequest, _: Request) -> Empty:

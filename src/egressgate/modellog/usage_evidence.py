@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Sequence
 
 from egressgate.api.usage_evidence import UsageEvidence, batch_claims
-from egressgate.errors import RefusedError, UpgradeNeededError
+from egressgate.errors import RefusedError
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import ModelLedger
@@ -22,7 +22,7 @@ async def require_evidence(
     cursors: Sequence[SiteUsage],
     evidence: UsageEvidence | None,
 ) -> None:
-    """An operator of 0.4.0 sends no `evidence`, so the leader asks its own shard for what is missing."""
+    """The leader asks its own shard for each claim that `evidence` does not prove."""
     is_enrolled = functools.partial(
         log.environment.get_revocations().is_enrolled,
         configured_key=log.store.state.chain.enrolment.vendor_key,
@@ -36,10 +36,9 @@ async def require_evidence(
         claims = await log.environment.run_in_worker(list_unproven_claims)
     for batch in batch_claims(claims):
         if unproven_sites := await mirror.list_unproven_sites(batch):
-            reason = f"no enrolment or shard confirmation proves the usage record of {unproven_sites[0]}"
-            if evidence is None:
-                raise UpgradeNeededError(f"upgrade needed: {reason}; upgrade the operator's command line")
-            raise RefusedError(f"{reason}; if its shard runs 0.4.0, upgrade that shard")
+            raise RefusedError(
+                f"no enrolment or shard confirmation proves the usage record of {unproven_sites[0]}"
+            )
 
 
 def select_unproven_claims(

@@ -112,10 +112,6 @@ class VersionReader:
     async def describe_model(self, version: LoggedVersion) -> PayloadFile:
         return (await self._load_model(version)).file
 
-    async def read_model(self, version: LoggedVersion) -> bytes:
-        file, data = await self._load_model(version)
-        return data or await self._log.read_file(file)
-
     async def read_model_chunks(self, version: LoggedVersion, chunks: range) -> bytes:
         return await self._read_chunks(await self._load_model(version), chunks)
 

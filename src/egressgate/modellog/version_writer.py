@@ -24,8 +24,6 @@ from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
-VERSION_FORMAT_FEATURE = "version-payload/3"  # Every replica reads the formats up to this one.
-
 
 class VersionWriter:
     def __init__(
@@ -43,7 +41,6 @@ class VersionWriter:
 
     async def write_chunks(self, request: vendor.VersionChunks, _: Request) -> MissingChunks:
         self._log.require_leadership()
-        await self._log.features.require_feature(VERSION_FORMAT_FEATURE)
         try:
             with refuse_invalid_entry():
                 indexes = await self._log.payloads.write_chunks(request.file, request.start, request.data)
@@ -69,8 +66,6 @@ class VersionWriter:
         with refuse_invalid_entry():
             stored = await self._run_in_worker(lambda: decode_version_payload(request.payload))
             manifest = decode_manifest(stored.manifest)
-        if stored.format > 1:
-            await log.features.require_feature(VERSION_FORMAT_FEATURE)
         files = stored.payload_files if isinstance(stored, FileVersion) else ()
         with log.payloads.hold_files(files):
             # 1. The version is valid, and a majority and the mirror have its files, so a full disk cannot

@@ -15,7 +15,6 @@ from egressgate.api.merge_state import (
     PositionPageRequest,
     RegisteredWithdrawal,
     SiteWithdrawals,
-    WithdrawalPositions,
     WithdrawalProof,
     WithdrawalRange,
     WithdrawalRanges,
@@ -42,7 +41,6 @@ from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 # Until every replica has it, a later leader may not check versions against the positions.
-WITHDRAWAL_FEATURE = "withdrawal-positions"
 MAX_SITE_REGISTRATION_BYTES = 256 * 2**20  # The replicas' logs keep every change of a setting.
 MAX_UNREAD_RANGES_BYTES = 128 * 2**10  # Of one site, between two merges: over 1,000 withdrawals.
 _RECORD_OVERHEAD_BYTES = 256
@@ -88,7 +86,6 @@ class WithdrawalRegistry:
             await log.confirm_leadership()
             await self._versions.load_cursors()
             await self._store_withdrawal(chain, confirmed_link_count, new_range)
-        await log.features.require_feature(WITHDRAWAL_FEATURE)
 
         # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
         #    After a restore, only the mirror can show that the log has every version.
@@ -143,10 +140,6 @@ class WithdrawalRegistry:
         # A merge ignores a range beyond the position, so an interruption registers nothing.
         await self._log.commit_setting(ranges_name, new_ranges_value)
         await self._log.commit_setting(name, msgspec.msgpack.encode(withdrawal))
-
-    async def read_positions(self, _message: Empty, _request: Request) -> WithdrawalPositions:
-        await self._log.confirm_leadership()
-        return WithdrawalPositions(positions=self._load_positions())
 
     async def read_position_page(self, message: PositionPageRequest, _request: Request) -> PositionPage:
         await self._log.confirm_leadership()

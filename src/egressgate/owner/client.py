@@ -16,7 +16,7 @@ import msgspec
 from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
-from egressgate.api.recovery import FINISH_RECOVERY
+from egressgate.api.recovery import BEGIN_RECOVERY, FINISH_RECOVERY
 from egressgate.api.stop import GET_STOP, StopReply
 from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import (
@@ -54,7 +54,6 @@ from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import (
     Recovery,
-    fetch_pending_restore,
     is_awaiting_recovery,
     recover_log,
     restore_stop_before_refill,
@@ -89,8 +88,6 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SE
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
-
-_NO_STOP_TEXT = "releases may not be paused, because a leader of 0.5.0 needs every replica for a stop"
 
 
 class LogClient:
@@ -195,9 +192,8 @@ class Owner(LogClient):
 
     def pause_releases(self, report_stop: Callable[[StopReply], None] = lambda _: None) -> PauseResult:
         """Stop releases with a replica majority alone, call `report_stop`, and then log a signed pause."""
-        if (stop := self._stop_releases()) is not None:
-            report_stop(stop)
-        prefix = "releases are stopped, but the pause is not logged" if stop else _NO_STOP_TEXT
+        report_stop(stop := self._stop_releases())
+        prefix = "releases are stopped, but the pause is not logged"
         try:
             return self.run_operation(lambda session: submit_pause(session, stop), aborts_on_halt=True)
         except OSError as error:
@@ -205,7 +201,7 @@ class Owner(LogClient):
         except EgressGateError as error:
             # A restored gate stores the stop too, and halts once it reaches its witnesses.
             is_restored = isinstance(error, VerificationError) and error.check == "rollback"
-            if stop is not None and (is_restored or isinstance(error, UnavailableError)):
+            if is_restored or isinstance(error, UnavailableError):
                 return PauseResult(stop=stop, is_signed=False, delay_reason=str(error))
             error.args = (f"{prefix}: {error}",)
             raise
@@ -269,8 +265,8 @@ class Owner(LogClient):
         find_tree = None if skips_model_log else find_merged_tree
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
-            pending_restore = await fetch_pending_restore(session)
-            is_restored = pending_restore is not None and pending_restore.restore_id is not None
+            pending_restore = await session.call_endpoint(BEGIN_RECOVERY, Empty())
+            is_restored = pending_restore.restore_id is not None
             is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
             audited = await read_audited_log() if read_audited_log else AuditedLog()
             witness_checkpoints = (
@@ -335,7 +331,7 @@ class Owner(LogClient):
             is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
             is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
             uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
-            if pending_restore is not None and not (merged_reason or uncounted_reason):
+            if not (merged_reason or uncounted_reason):
                 try:
                     await session.call_endpoint(FINISH_RECOVERY, pending_restore)
                 except ConflictError as error:  # Another run can finish the recovery.
@@ -382,7 +378,7 @@ class Owner(LogClient):
             timeout_seconds=max(0.0, session.deadline - asyncio.get_running_loop().time()),
         )
 
-    def _stop_releases(self) -> StopReply | None:
+    def _stop_releases(self) -> StopReply:
         self.archive.renew_stop_id()
         # Another command may hold the lock for its whole timeout, waiting for the witnesses.
         # A stop discloses nothing, so a damaged archive need not keep it from a replaced replica.

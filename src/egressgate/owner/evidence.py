@@ -8,7 +8,7 @@ from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Empty
 from egressgate.api.recovery import CHARGE_BRANCH, COMPARE_TREE, AuditedBranch, TreeQuery, TreeVerdict
 from egressgate.api.witness import ROOT_PREFIX_BYTES, is_listed_head
-from egressgate.errors import NotFoundError, RefusedError
+from egressgate.errors import RefusedError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes
@@ -91,13 +91,7 @@ async def compare_tree(
         skips_lost_witnesses=skips_lost_witnesses,
         asks_branch_rho=asks_branch_rho,
     )
-    try:
-        return await session.call_endpoint(COMPARE_TREE, query)
-    except NotFoundError:  # A leader of 0.5.0 shows only the root of its whole log.
-        ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
-        position, own_position = (generation, head.size), (ledger.chain.roster.generation, ledger.size)
-        is_equal = ledger.build_checkpoint().root.hex() == head.root
-        return TreeVerdict(is_prefix=position < own_position or is_equal)
+    return await session.call_endpoint(COMPARE_TREE, query)
 
 
 async def find_lost_checkpoint(
@@ -216,7 +210,7 @@ async def charge_ended_copies(session: LogSession, evidence: Evidence, *, skips_
             branch = AuditedBranch(checkpoint=lost.copy.checkpoint, rho=lost.charge.rho)
             try:
                 await session.call_endpoint(CHARGE_BRANCH, branch)
-            except (NotFoundError, RefusedError) as error:  # A leader of 0.5.0, or a lost roster's keys.
+            except RefusedError as error:  # A lost roster's keys have signed it.
                 logger.warning(
                     "the lifetime spend omits rho %d of generation %d, which only the auditor's state has; "
                     "set any lifetime cap again: %s",

@@ -69,7 +69,7 @@ async def submit_activation(session: LogSession) -> Acknowledgement | None:
         return None
     try:
         return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
-    except UpgradeNeededError as error:  # The text of a 0.4.0 leader says that the format was activated.
+    except UpgradeNeededError as error:
         raise UpgradeNeededError(
             f"nothing was changed: format {LOG_FORMAT} needs every replica to be upgraded. "
             f"The leader answered: {error}"

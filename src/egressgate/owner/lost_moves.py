@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.api.restores import READ_SITE_MOVES
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -115,17 +115,16 @@ async def _iterate_vendor_mirrors(
     reply = await client.call(READ_KNOWN_CHECKPOINTS, LogQuery(origin=origin), timeout_seconds)
     for mirror in verify_chain(reply.roster_notes or chain.notes).verify_anchor(chain.anchor).list_mirrors():
         yield _NamedMirror(mirror, is_used=True)
-    with contextlib.suppress(NotFoundError):  # A model log of 0.5.0 stores no moves.
-        for move_note in (
-            await client.call(READ_SITE_MOVES, LogQuery(origin=origin), timeout_seconds)
-        ).enrolments:
-            try:
-                enrolment = parse_statement(move_note, Enrolment).verify_signer(chain.enrolment.vendor_key)
-            except EgressGateError as error:  # No roster of the site can have it.
-                logger.warning("the model log lists an invalid move, which is ignored: %s", error)
-                continue
-            if enrolment.mirror and enrolment == replace(chain.enrolment, mirror=enrolment.mirror):
-                yield _NamedMirror(enrolment.mirror, is_used=True)
+    for move_note in (
+        await client.call(READ_SITE_MOVES, LogQuery(origin=origin), timeout_seconds)
+    ).enrolments:
+        try:
+            enrolment = parse_statement(move_note, Enrolment).verify_signer(chain.enrolment.vendor_key)
+        except EgressGateError as error:  # No roster of the site can have it.
+            logger.warning("the model log lists an invalid move, which is ignored: %s", error)
+            continue
+        if enrolment.mirror and enrolment == replace(chain.enrolment, mirror=enrolment.mirror):
+            yield _NamedMirror(enrolment.mirror, is_used=True)
     request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=origin)
     note = (await client.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
     try:

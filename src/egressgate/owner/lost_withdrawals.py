@@ -19,7 +19,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Withdraw
 from egressgate.owner.merged_entries import ModelLogReader, read_as_auditor
 from egressgate.owner.session import LogSession
-from egressgate.owner.stop import require_stop
+from egressgate.owner.stop import submit_stop
 
 FetchWithdrawals = Callable[[RosterChain, float], Awaitable[list[Withdraw]]]
 
@@ -71,5 +71,5 @@ async def stop_for_lost_withdrawals(
         return ()
     lost = [each for each in selections if not is_covered(each, predecessor.branches[0].withdrawals)]
     if lost:
-        await require_stop(session)
+        await submit_stop(session)
     return tuple(dict.fromkeys(map(format_withdrawal_command, lost)))

@@ -10,20 +10,15 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.recovery import (
-    BEGIN_RECOVERY,
     GET_RECOVERY_PROGRESS,
     READ_PENDING_RESTORE,
-    PendingRestore,
     RecoveryProgress,
 )
-from egressgate.api.successor import GET_PREDECESSOR, Predecessor, PredecessorQuery
+from egressgate.api.successor import GET_PREDECESSOR, PredecessorQuery
 from egressgate.errors import (
     ConflictError,
-    FormatError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.abandoned_branches import find_fork_epoch, map_final_heads
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
@@ -48,7 +43,7 @@ from egressgate.owner.session import (
     find_diverged_sequence,
     submit_note,
 )
-from egressgate.owner.stop import require_stop, restore_stop
+from egressgate.owner.stop import restore_stop, submit_stop
 from egressgate.owner.successor import draft_successor
 from egressgate.owner.supersession import (
     ReplaceKey,
@@ -101,19 +96,8 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     missing_file_count: int = 0  # Of the payload files that are neither copied nor logged as lost.
 
 
-async def fetch_pending_restore(session: LogSession) -> PendingRestore | None:
-    """Return the message for `FINISH_RECOVERY`, or None if the leader has version 0.5.0."""
-    try:
-        return await session.call_endpoint(BEGIN_RECOVERY, Empty())
-    except NotFoundError:
-        return None
-
-
 async def is_awaiting_recovery(session: LogSession) -> bool:
-    try:
-        return (await session.call_endpoint(READ_PENDING_RESTORE, Empty())).restore_id is not None
-    except NotFoundError:  # A leader of 0.5.0 never waits.
-        return False
+    return (await session.call_endpoint(READ_PENDING_RESTORE, Empty())).restore_id is not None
 
 
 async def restore_stop_before_refill(session: LogSession) -> bool:
@@ -125,7 +109,7 @@ async def restore_stop_before_refill(session: LogSession) -> bool:
     shared_ledger = msgspec.structs.replace(ledger, roster_notes=ledger.roster_notes[:epoch])
     if archive.has_stop() or archive.has_lost_pause(shared_ledger, is_diverged=True):
         with contextlib.suppress(RefusedError):
-            await require_stop(session)
+            await submit_stop(session)
             return True
     return False
 
@@ -162,9 +146,6 @@ async def wait_for_copies(session: LogSession) -> RecoveryProgress:
             if loop.time() + POLL_INTERVAL_SECONDS >= session.deadline:
                 break
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-    except NotFoundError:
-        logger.warning("the gate's leader has version 0.5.0, and does not report its missing payload files")
-        return RecoveryProgress(missing_file_count=0, delay_reason=None)
     except UnavailableError as error:
         return progress or RecoveryProgress(missing_file_count=0, delay_reason=str(error))
     return progress
@@ -267,8 +248,7 @@ async def _request_refill(
         roster_notes=chain.notes if chain else (),
         # It keeps the log halted until a shard has supplied that checkpoint.
         acknowledged_checkpoint=await _find_lost_checkpoint(session, evidence),
-        # A gate of 0.4.0 rejects the field, so it is omitted for a directory with only the current key.
-        owner_keys=() if chain is None or owner_keys == (chain.roster.owner_key,) else owner_keys,
+        owner_keys=() if chain is None else owner_keys,
     )
     reply = (await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)).recovery
     # The refill may have added a generation, and a new leader has forgotten the first checkpoint.
@@ -301,7 +281,9 @@ async def _start_successor(
     chain = session.archive.extend_chain(refill.roster_notes, witnessed_count=0)
     list_charges = evidence.list_merged_charges
     merged_charges = await list_charges(chain, last_witnessed) if list_charges else []
-    predecessor = await _fetch_predecessor(session, options)
+    predecessor = await session.call_endpoint(
+        GET_PREDECESSOR, PredecessorQuery(skips_lost_witnesses=options.skips_lost_witnesses)
+    )
     final_heads = map_final_heads(chain) | {chain.roster.generation: last_witnessed}
     lost_copies = await list_lost_copies(
         session,
@@ -338,18 +320,6 @@ async def _start_successor(
         unacknowledged_commands=draft.list_unacknowledged_types(),
         differing_settings=draft.differing_settings,
     )
-
-
-async def _fetch_predecessor(session: LogSession, options: gate.ChainRecoveryRequest) -> Predecessor:
-    try:
-        with contextlib.suppress(FormatError):  # A leader of 0.5.0 rejects the field.
-            query = PredecessorQuery(skips_lost_witnesses=options.skips_lost_witnesses)
-            return await session.call_endpoint(GET_PREDECESSOR, query)
-        return await session.call_endpoint(GET_PREDECESSOR, PredecessorQuery())
-    except NotFoundError as error:
-        raise UpgradeNeededError(
-            "a successor log needs every replica to be upgraded, and the leader is older than 0.5.0"
-        ) from error
 
 
 async def _wait_for_unwitnessed_start(session: LogSession, roster_notes: RosterNotes) -> str:

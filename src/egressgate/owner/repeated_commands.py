@@ -1,7 +1,6 @@
 """Completes a command that finds its action logged, by an attempt that timed out or from another archive."""
 
 from egressgate.api.commands import READ_COMMAND, CommandQuery
-from egressgate.errors import NotFoundError
 from egressgate.ledger.commands import Action
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
@@ -15,10 +14,7 @@ async def confirm_logged_action(session: LogSession, ledger: SiteLedger, action:
     """
     generation = ledger.chain.roster.generation
     for sequence in reversed(range(ledger.next_sequence)):
-        try:
-            logged = await session.call_endpoint(READ_COMMAND, CommandQuery(sequence=sequence))
-        except NotFoundError:  # A leader of 0.4.0 lacks the endpoint.
-            return
+        logged = await session.call_endpoint(READ_COMMAND, CommandQuery(sequence=sequence))
         if (copy := CommandCopy(note=logged.command, payload=logged.payload)).command.action == action:
             stored = session.archive.find_command(generation, copy)
             # A bootstrap's command has no `log_time`, and needs no proof: its log cannot lack it.

@@ -18,10 +18,8 @@ from egressgate.api.vendor import READ_ROSTER_ENTRIES
 from egressgate.errors import (
     AuthorizationError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.abandoned_branches import find_fork_epoch
@@ -69,10 +67,7 @@ class LogSession:
         acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         if self.archive.read_chain().enrolment.is_model_log:
-            try:
-                store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
-            except NotFoundError:
-                logger.warning("back up the model log, because its leader of 0.5.0 cannot list this change")
+            store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
         return acknowledgement
 
 
@@ -174,17 +169,8 @@ async def submit_action_pair(
     generation, first_note = ledger.chain.roster.generation, await _sign_action(session, ledger, first)
     next_ledger = advance_sequence(ledger, parse_statement(first_note, Command).body)
     second_note = await _sign_action(session, next_ledger, second)
-    try:
-        with _keep_copy(
-            session, generation, CommandCopy(note=second_note, payload=b"", log_time=ledger.time)
-        ):
-            await submit_note(session, generation, first_note, b"", ledger.time, second_note)
-    except InputError as error:
-        if "`next_command`" not in str(error):
-            raise
-        raise UpgradeNeededError(
-            "upgrade needed: while a budget is pending, this change needs a gate of version 0.6.0 or later"
-        ) from error
+    with _keep_copy(session, generation, CommandCopy(note=second_note, payload=b"", log_time=ledger.time)):
+        await submit_note(session, generation, first_note, b"", ledger.time, second_note)
     return await submit_note(session, generation, second_note, b"", ledger.time)
 
 

@@ -11,7 +11,6 @@ from egressgate.errors import (
     ConflictError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.formats import LogFeature
@@ -28,21 +27,19 @@ from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, POLL_INTERV
 
 
 class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
-    """Releases are refused. At least one of `stop` and `acknowledgement` is present."""
+    """Releases are refused."""
 
-    stop: StopReply | None  # None if `submit_stop` returned None.
+    stop: StopReply
     acknowledgement: Acknowledgement | None = None  # Of the signed pause.
     is_signed: bool = True  # The gate has the signed pause, and gets it witnessed by itself.
     has_stop_entry: bool = False  # The gate logs the stop by itself, so the signed pause is optional.
     delay_reason: str | None = None  # Why there is no acknowledgement.
 
 
-async def submit_stop(session: LogSession) -> StopReply | None:
-    """Stop releases with the certificate alone. Return None if a leader of 0.5.0 awaits a silent replica."""
+async def submit_stop(session: LogSession) -> StopReply:
+    """Stop releases with the certificate alone."""
     try:
         reply = await session.call_endpoint(STOP, Empty())
-    except UpgradeNeededError:
-        return None
     except UnavailableError:
         _try_store_stop(session)  # The outcome is unknown.
         raise
@@ -56,26 +53,14 @@ def _try_store_stop(session: LogSession) -> None:
         session.archive.store_stop()
 
 
-async def require_stop(session: LogSession) -> None:
-    """Like `submit_stop`, for a recovery, which must not continue without the stop."""
-    if await submit_stop(session) is None:
-        raise UnavailableError(
-            "the owner's stop was not repeated, because the gate's leader has not heard from every replica; "
-            "start every replica, or upgrade the leader"
-        )
-
-
 async def fetch_stop(session: LogSession, ledger: SiteLedger) -> Stop | None:
     if ledger.is_paused:  # The gate reports a stop as a pause too.
         return (await session.call_endpoint(GET_STOP, Empty())).stop
     return None
 
 
-async def submit_pause(session: LogSession, stop: StopReply | None) -> PauseResult:
+async def submit_pause(session: LogSession, stop: StopReply) -> PauseResult:
     """Sign and log a pause. After `stop`, return as soon as the gate reports that the witnesses are away."""
-    if stop is None:
-        acknowledgement = await submit_action(session, await fetch_current_ledger(session), Pause())
-        return PauseResult(stop=None, acknowledgement=acknowledgement)
     session.archive.store_stop()  # The command that held the lock until now may have removed it.
     ledger = await fetch_current_ledger(session)
     if ledger.supports_feature(LogFeature.STOP_ENTRY):
@@ -147,6 +132,6 @@ async def restore_stop(session: LogSession) -> bool:
     with contextlib.suppress(RefusedError):
         is_healthy = not is_lost and (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
         if not (is_healthy and (await fetch_policy(session)).ledger.is_paused):
-            await require_stop(session)
+            await submit_stop(session)
             return True
     return False

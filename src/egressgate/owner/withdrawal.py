@@ -67,10 +67,7 @@ async def _check_query_names(session: LogSession, ledger: SiteLedger, selection:
     plans = [decode_plan(data).queries_by_name for data in (ledger.plan, ledger.next_plan) if data]
     unknown_names = set(selection.queries).difference(ledger.query_bits, *plans)
     if unknown_names and ledger.chain.roster.generation > 0:
-        try:
-            unknown_names -= set((await session.call_endpoint(LIST_QUERY_NAMES, Empty())).names)
-        except NotFoundError:  # A gate of 0.4.0 does not list the queries of its predecessor logs.
-            return
+        unknown_names -= set((await session.call_endpoint(LIST_QUERY_NAMES, Empty())).names)
     if unknown_names:
         raise NotFoundError(
             f"neither the plan nor any release has the query {', '.join(sorted(unknown_names))}"

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.errors import FormatError, UpgradeNeededError
-from egressgate.storage.entries import HEADER_SIZE_BYTES, MAX_BATCH_ENTRY_COUNT, MAX_DATA_SIZE_BYTES
+from egressgate.storage.entries import MAX_BATCH_ENTRY_COUNT
 
 FRAME_VERSION = 1
 MAX_NUMBER = 2**62
@@ -77,13 +77,6 @@ class TermNotice(_Frame, tag=6, frozen=True):
     term: Number
 
 
-class LargeEntryNotice(_Frame, tag=7, frozen=True):
-    """A leader of 0.4.0 sends it before a large frame. It is ignored, because partial frames suffice."""
-
-    term: Number
-    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=HEADER_SIZE_BYTES + MAX_DATA_SIZE_BYTES)]
-
-
 REPAIR_REQUEST = struct.Struct(">Q32s")  # An index and a digest.
 
 
@@ -106,16 +99,7 @@ class CallReply(_Frame, tag=9, frozen=True):
     body: bytes
 
 
-Message = (
-    VoteRequest
-    | VoteReply
-    | AppendRequest
-    | AppendReply
-    | CommitNotice
-    | TransferRequest
-    | TermNotice
-    | LargeEntryNotice
-)
+Message = VoteRequest | VoteReply | AppendRequest | AppendReply | CommitNotice | TransferRequest | TermNotice
 Frame = Message | CallRequest | CallReply
 
 _VERSION_PREFIX = bytes([FRAME_VERSION])

@@ -36,7 +36,6 @@ from egressgate.errors import (
     ConflictError,
     EgressGateError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
 )
@@ -78,7 +77,6 @@ from egressgate.transport.config import load_config
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
@@ -473,10 +471,7 @@ class ReleaseClient:
         if ledger.plan is None:
             await self.fetch_plan(timeout_seconds)  # Only this request waits for a new or emptied gate.
             ledger = await self.fetch_ledger(timeout_seconds)
-        try:
-            time_seconds = (await self._get_gate().call(GET_CLOCK, Empty(), timeout_seconds)).time
-        except NotFoundError:  # The leader has version 0.5.0.
-            time_seconds = int(read_time_seconds(self.config.clock_file))
+        time_seconds = (await self._get_gate().call(GET_CLOCK, Empty(), timeout_seconds)).time
         time_seconds = max(ledger.time, time_seconds)
         ledger = ledger.advance_time(time_seconds)
         encoded_plan = _require_plan(ledger.plan)
@@ -489,9 +484,8 @@ class ReleaseClient:
             )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
-        with contextlib.suppress(NotFoundError):  # A leader of 0.5.0 never waits for a recovery.
-            if (await self._get_gate().call(READ_PENDING_RESTORE, Empty(), timeout_seconds)).restore_id:
-                refusals = dict.fromkeys(totals.payloads, RESTORED_REASON) | refusals
+        if (await self._get_gate().call(READ_PENDING_RESTORE, Empty(), timeout_seconds)).restore_id:
+            refusals = dict.fromkeys(totals.payloads, RESTORED_REASON) | refusals
         released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
         warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))

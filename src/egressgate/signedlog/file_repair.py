@@ -18,7 +18,6 @@ from egressgate.errors import (
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.file_index import LeafFiles
-from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -61,12 +60,7 @@ class FileRepairer:
     async def require_member_files(self, member_id: int) -> None:
         """Raise `UnavailableError` unless the member has each committed file that this replica has."""
         request = msgspec.msgpack.encode(_MissingFilesRequest())
-        try:
-            reply = await self._replica.node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
-        except UnavailableError as error:
-            if UNKNOWN_REQUEST_TEXT in str(error):  # The member runs 0.5.0.
-                return
-            raise
+        reply = await self._replica.node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
         digests = msgspec.msgpack.decode(reply, type=set[str])
         for leaf in self._store.files.leaves:
             if any(file.sha256 in digests and self._payloads.has_file(file) for file in leaf.files):

@@ -9,7 +9,7 @@ from egressgate.errors import ActionNeededError, UnavailableError
 from egressgate.node.payload_store import PayloadStore
 from egressgate.node.waiting import open_task_scope
 from egressgate.raft.node import RaftNode
-from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT, CallDispatcher
+from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 
 _FITS_REPLY, _FULL_REPLY = b"fits", b"full"
@@ -57,8 +57,8 @@ class SpaceCheck:
                 outcomes.put_nowait(
                     {member_id: await node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)}
                 )
-            except UnavailableError as error:  # A follower of 0.5.0 stores a file without any check.
-                outcomes.put_nowait({member_id: _FITS_REPLY} if UNKNOWN_REQUEST_TEXT in str(error) else {})
+            except UnavailableError:
+                outcomes.put_nowait({})
 
         replies: dict[int, bytes] = {}
         member_ids = [each for each in range(node.member_count) if each != node.member_id]

@@ -445,7 +445,7 @@ class SignedLog(Generic[State]):
                 )
             if roster.epoch >= MAX_FORMAT_2_LINK_COUNT and not self._replica.has_roster_digests():
                 raise RefusedError(
-                    f"auditors of 0.4.0 read at most {MAX_FORMAT_2_LINK_COUNT} rosters"
+                    f"a log of this format has at most {MAX_FORMAT_2_LINK_COUNT} rosters"
                     + "; run `egressgate policy activate-format` first"
                     * (not state.chain.enrolment.is_model_log)
                 )

@@ -9,7 +9,6 @@ import msgspec
 
 from egressgate.errors import UpgradeNeededError
 
-UNKNOWN_REQUEST_TEXT = "upgrade needed: unknown request"  # A caller gets only an error's message.
 CallMessage = TypeVar("CallMessage", bound=msgspec.Struct)
 
 
@@ -29,5 +28,5 @@ class CallDispatcher:
         try:
             message = self._decoder.decode(data)
         except msgspec.DecodeError:
-            raise UpgradeNeededError(f"{UNKNOWN_REQUEST_TEXT} from member {sender_id}") from None
+            raise UpgradeNeededError(f"upgrade needed: unknown request from member {sender_id}") from None
         return await self._handlers[type(message)](sender_id, message)

@@ -17,7 +17,6 @@ from egressgate.errors import (
     AuthorizationError,
     CorruptStateError,
     EgressGateError,
-    FormatError,
     NotLeaderError,
     RefusedError,
     UnavailableError,
@@ -211,10 +210,7 @@ class Refiller:
         async def request_trees(witness: Witness, attempt: WitnessAttempt) -> None:
             report = LogReport(roster_notes=(), checkpoint=None)
             if not witness.is_standard and witness in roster.witnesses:
-                with contextlib.suppress(FormatError):  # A witness of 0.4.0 stores no trees.
-                    report = await outbound.fetch_report(
-                        attempt, witness, roster, lists_trees=True, chain=chain
-                    )
+                report = await outbound.fetch_report(attempt, witness, roster, lists_trees=True, chain=chain)
             reports[parse_verifier_key(witness.key)] = report
 
         answers = await outbound.call_witnesses(
@@ -404,10 +400,7 @@ class Refiller:
 
     async def _discover_shard_branch(self, chain: RosterChain, mirror: Mirror) -> bool:
         """Keep the branch for which `mirror` has refused `chain`, and return whether it was unknown."""
-        try:
-            branch = await fetch_shard_chain(self._replica.outbound, chain, mirror)
-        except FormatError:  # The shard may be of 0.4.0.
-            return False
+        branch = await fetch_shard_chain(self._replica.outbound, chain, mirror)
         return await self._keep_shard_branch(chain, mirror, branch)
 
     async def _keep_shard_branch(self, chain: RosterChain, mirror: Mirror, branch: RosterChain) -> bool:
@@ -500,8 +493,8 @@ class Refiller:
                     notes = request_chain.notes + page.later_roster_notes
                     await self._keep_shard_chain(mirror, verify_chain(notes))
                 elif not (replica.outbound.count_omitted_links() or chain.enrolment.is_model_log):
-                    # The shard may be of 0.4.0, or accept only a read grant, which names its last link.
-                    with contextlib.suppress(AuthorizationError, FormatError, UnavailableError):
+                    # The shard may accept only a read grant, which names its last link.
+                    with contextlib.suppress(AuthorizationError, UnavailableError):
                         mirrored = await replica.outbound.fetch_mirror_chain(request_chain, mirror)
                         if len(mirrored.notes) > len(request_chain.notes):
                             await self._keep_shard_chain(mirror, mirrored)

@@ -28,7 +28,6 @@ from egressgate.errors import (
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node.backoff import Backoff
 from egressgate.node.restore import clear_restore_time, read_restore_time
-from egressgate.signedlog.member_calls import UNKNOWN_REQUEST_TEXT
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.read_index import ReadIndex
 from egressgate.signedlog.records import AppendLeaves, StoreSetting, decode_record
@@ -217,8 +216,8 @@ class RestoreCheck:
             return bool(
                 await node.call_member(member_id, msgspec.msgpack.encode(query), PEER_TIMEOUT_SECONDS)
             )
-        except EgressGateError as error:
-            return False if UNKNOWN_REQUEST_TEXT in str(error) else None  # Version 0.5.0 keeps no record.
+        except EgressGateError:
+            return None
 
     async def _handle_query(self, _sender_id: int, _query: _RestoreQuery) -> bytes:
         return b"" if read_restore_time(self._replica.environment.disk) is None else b"restored"

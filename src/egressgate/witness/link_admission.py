@@ -2,8 +2,8 @@
 
 A shard and the model log act on the links that witnesses hold, so the owner's signature must not suffice.
 A new link is **endorsed** if a replica key or the log key of the last stored roster has signed for it: the
-request, or, from a gate of 0.5.0, a checkpoint that nobody else can have read yet. A key of an earlier
-roster endorses nothing, not even a branch from that roster, because it may have been revoked as stolen.
+request, or, if a restored leader lacks such a key, a checkpoint that nobody else can have read yet. A key of
+an earlier roster endorses nothing, not even a branch from that roster, because it may have been stolen.
 """
 
 import asyncio
@@ -109,12 +109,11 @@ class LinkAdmission:
         challenge.is_contested |= challenge.chain.notes != chain.notes
         if challenge.is_contested:
             raise AuthorizationError(
-                f"{subject}: two unsigned requests differ; upgrade the gate, which then signs its own"
+                f"{subject}: two unsigned requests differ; {get_confirmation_advice(chain)}"
             )
         if challenge.lacks_peers:
             raise AuthorizationError(
-                f"{subject}: too few of the witness's peers answer; if they are lost, upgrade the gate, "
-                "which then signs its request"
+                f"{subject}: too few of the witness's peers answer; {get_confirmation_advice(chain)}"
             )
 
     async def _count_held_links(self, chain: RosterChain) -> int:

@@ -10,7 +10,7 @@ import msgspec
 
 from egressgate.aggregator.inspection import recompute_version
 from egressgate.api import gate, vendor
-from egressgate.api.log import Empty, LeavesRequest
+from egressgate.api.log import LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.version_payload import VersionPayload
@@ -196,10 +196,10 @@ class SystemSchedule:
             )
             for item in (await model_log.fetch_history()).versions
         ]
-        listing = await GroupClient(self._operator.http, deployment.model_log.urls).call(
-            vendor.LIST_VERSIONS, Empty(), HEALED_TIMEOUT_SECONDS
+        page = await GroupClient(self._operator.http, deployment.model_log.urls).call(
+            vendor.LIST_VERSIONS_PAGE, vendor.VersionPageRequest(start=0), HEALED_TIMEOUT_SECONDS
         )
-        checks.check_log(deployment.model_log, [item.entry for item in listing.items], recorder)
+        checks.check_log(deployment.model_log, [item.entry for item in page.versions.items], recorder)
         checks.check_versions(versions, history)
         counts = history.counts + Counter(faults=self._nemesis.fault_count, versions=len(versions))
         for clients in self._sites:

@@ -1,6 +1,5 @@
 """An altered program submits false usage records, with a valid certificate of the operator."""
 
-import contextlib
 from collections.abc import Callable
 
 import pytest
@@ -21,7 +20,6 @@ from egressgate.errors import (
     NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
 )
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.lineage.manifest import decode_manifest
@@ -164,9 +162,9 @@ async def test_leader_asks_its_own_shard_if_a_version_has_no_evidence(vendor: Si
 
 
 @simulate_vendor(shard_count=2)
-async def test_site_on_another_shard_needs_an_upgraded_operator(vendor: SimulatedVendor) -> None:
+async def test_site_on_another_shard_needs_evidence(vendor: SimulatedVendor) -> None:
     await add_model_mirror(vendor)
-    with pytest.raises(UpgradeNeededError, match="site-0001; upgrade the operator's command line"):
+    with pytest.raises(RefusedError, match="usage record of site-0001"):
         await submit_forged_version(vendor, lambda usage: (usage,), lambda _: None)
     assert (await merge_releases(vendor.session, "next")).release_count == 4
 
@@ -184,9 +182,7 @@ async def test_shard_that_fails_before_its_confirmation_is_deferred(vendor: Simu
 
 
 @pytest.mark.parametrize("is_proxy", [False, True])
-def test_only_the_404_of_an_outdated_shard_skips_the_check(
-    is_proxy: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_no_404_skips_the_check(is_proxy: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     handle_request, response = ShardService.handle_request, encode_error(NotFoundError("no such endpoint"))
 
     async def hide_endpoints(service: ShardService, request: Request) -> Response:
@@ -197,9 +193,9 @@ def test_only_the_404_of_an_outdated_shard_skips_the_check(
     async def merge_version(vendor: SimulatedVendor) -> None:
         await add_model_mirror(vendor)
         await vendor.deliver_updates()
-        with pytest.raises(UnavailableError) if is_proxy else contextlib.nullcontext():
+        with pytest.raises(UnavailableError if is_proxy else NotFoundError):
             await merge_releases(vendor.session, "week")
-        assert len(await list_versions(vendor.session)) == (0 if is_proxy else 1)
+        assert len(await list_versions(vendor.session)) == 0
 
     monkeypatch.setattr(ShardService, "handle_request", hide_endpoints)
     run_scenario(merge_version)

@@ -11,7 +11,7 @@ import pytest
 
 from egressgate.aggregator import list_versions, merge_releases, model_log_client
 from egressgate.api import model_log, shard
-from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
+from egressgate.errors import AuthorizationError, RefusedError
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
@@ -24,14 +24,12 @@ from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_
 from egressgate.lineage.version_payload import SiteUsage
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.transport.group_client import GroupClient
-from egressgate.transport.signed import Credentials
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
 from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import Deployment
 from tests.simulation.test_model_recovery import restore_hosts, start_with_one_version
 from tests.simulation.test_system import simulate_deployment
-from tests.support.site_log import SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
 
 BUILD_SECONDS = 5  # Several election timeouts.
@@ -173,35 +171,6 @@ def test_refill_builds_no_usage_tree(monkeypatch: pytest.MonkeyPatch) -> None:
         assert builds.worker_build_count == builds.loop_build_count == 0
 
     refill_empty_log()
-
-
-def test_abandoned_downloads_do_not_time_out_a_later_one(monkeypatch: pytest.MonkeyPatch) -> None:
-    site_count, reply_seconds, timeout_seconds = 30, 1, 10
-
-    async def read_model_slowly(*arguments: Any) -> bytes:
-        await asyncio.sleep(reply_seconds)
-        return await read_model(*arguments)
-
-    async def download_model(vendor: SimulatedVendor, site: SiteLogBuilder) -> model_log.Model:
-        origin, reply_key = vendor.session.model_log.origin, vendor.model_keys.log_key.verifier
-        credentials = Credentials(site.auditor_key, origin, reply_key, vendor.world.random)
-        group = GroupClient(vendor.world.create_client("auditor"), vendor.session.model_log_urls, credentials)
-        request = model_log.ModelRequest(roster_notes=site.ledger.roster_notes, version=1)
-        return await group.call(model_log.READ_MODEL, request, timeout_seconds)
-
-    async def download_after_burst(vendor: SimulatedVendor) -> None:
-        await vendor.deliver_updates()
-        await merge_releases(vendor.session, "week")
-        sites = [vendor.enrol_site(len(vendor.sites) + index) for index in range(site_count)]
-        results = await asyncio.gather(
-            *(download_model(vendor, site) for site in sites), return_exceptions=True
-        )
-        assert any(isinstance(result, UnavailableError) for result in results)
-        assert await download_model(vendor, vendor.sites[0]) in results
-
-    read_model = VersionReader.read_model
-    monkeypatch.setattr(VersionReader, "read_model", read_model_slowly)
-    run_scenario(download_after_burst)
 
 
 def test_largest_fleet_has_a_small_record_and_is_decoded_in_pages(monkeypatch: pytest.MonkeyPatch) -> None:

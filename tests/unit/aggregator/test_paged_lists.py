@@ -8,11 +8,9 @@ import pytest
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api.merge_state import READ_WITHDRAWAL_POSITIONS_PAGE
 from egressgate.api.vendor import LIST_VERSIONS_PAGE
-from egressgate.errors import NotFoundError
 from egressgate.ledger.commands import Withdraw
 from egressgate.modellog import pages
-from egressgate.transport.error_body import encode_error
-from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.interfaces import Request
 from tests.unit.aggregator.test_withdrawal_positions import prove_last_entry, register_proof
 from tests.unit.aggregator.vendor import SimulatedVendor, intercept_requests, run_scenario, simulate_vendor
 
@@ -35,13 +33,9 @@ def test_page_ends_before_the_item_that_exceeds_its_size() -> None:
         assert pages.select_page([bytes(30), b""]) == [bytes(30)]
 
 
-@pytest.mark.parametrize("served_page_count", [0, 1, 100])
-def test_lists_are_complete_even_if_a_replica_lacks_pages(served_page_count: int) -> None:
-    async def refuse_later_pages(request: Request) -> Response | None:
+def test_lists_of_several_pages_are_complete() -> None:
+    async def count_request(request: Request) -> None:
         request_counts[request.path] += 1
-        if request.path in PAGE_PATHS and request_counts[request.path] > served_page_count:
-            return encode_error(NotFoundError("no endpoint has this method and path"))
-        return None
 
     async def read_lists(vendor: SimulatedVendor) -> None:
         for label in ("first", "second"):
@@ -49,7 +43,7 @@ def test_lists_are_complete_even_if_a_replica_lacks_pages(served_page_count: int
         for site in vendor.sites:
             site.append_command(Withdraw())
             await register_proof(vendor, prove_last_entry(site))
-        client = intercept_requests(vendor.session, refuse_later_pages).model_log_client
+        client = intercept_requests(vendor.session, count_request).model_log_client
         versions = (await client.fetch_history()).versions
         assert [(each.manifest.label, each.release_count) for each in versions] == [
             ("first", 4),
@@ -61,8 +55,7 @@ def test_lists_are_complete_even_if_a_replica_lacks_pages(served_page_count: int
     request_counts: Counter[str] = Counter()
     run_scenario(read_lists)
     for path in PAGE_PATHS:
-        assert request_counts[path] > min(served_page_count, 1)
-        assert (path.removesuffix("-page") in request_counts) == (served_page_count < 100)
+        assert request_counts[path] > 1
 
 
 @simulate_vendor()

@@ -107,7 +107,6 @@ async def test_model_log_refuses_each_read_of_a_later_model(vendor):
     group = GroupClient(vendor.world.create_client("auditor"), session.model_log_urls, credentials)
     fields = {"roster_notes": site.ledger.roster_notes, "version": 1}
     for endpoint, request in (
-        (model_log.READ_MODEL, model_log.ModelRequest(**fields)),
         (model_log.DESCRIBE_MODEL, model_log.ModelRequest(**fields)),
         (model_log.READ_MODEL_CHUNKS, model_log.ModelChunksRequest(**fields, start=0, end=1)),
     ):

@@ -144,7 +144,7 @@ async def test_each_timed_out_command_at_one_sequence_number_counts(site, sessio
 @simulate_owner
 async def test_gate_refuses_a_successor_that_forfeits_less_than_its_own_log_shows(site, session) -> None:
     await lose_release(site)
-    with pytest.raises(RefusedError, match=r"version 0\.5\.0"):
+    with pytest.raises(RefusedError, match="must include its forfeit"):
         await session.call_endpoint(gate.START_SUCCESSOR, await sign_actions(session, [(BUDGET, b"")]))
     ledger = await site.fetch_ledger()
     start = build_start(ledger)

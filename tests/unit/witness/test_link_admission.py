@@ -81,7 +81,7 @@ async def test_emptied_witness_accepts_only_the_links_of_its_peers(fleet: Fleet,
 
 
 @with_fleet
-async def test_gate_of_0_5_0_endorses_a_link_with_its_checkpoint(fleet: Fleet, log: SubmittingLog) -> None:
+async def test_checkpoint_endorses_an_unsigned_link(fleet: Fleet, log: SubmittingLog) -> None:
     await fleet.cosign_tree(log, range(4), 0, 5)
     notes, submission = sign_next_link(log, "auditor"), log.build_submission(5, 6)
     with pytest.raises(AuthorizationError):  # It must not wait for the gate's checkpoint.
@@ -100,7 +100,7 @@ async def test_checkpoint_endorses_neither_of_two_unsigned_links(fleet: Fleet, l
     notes, submission = sign_next_link(log, "auditor"), log.build_submission(5, 6)
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
     await post_unsigned(fleet, 0, sign_next_link(log, "thief"))
-    with pytest.raises(AuthorizationError, match="upgrade the gate"):
+    with pytest.raises(AuthorizationError, match="two unsigned requests differ"):
         await post_unsigned(fleet, 0, notes)
     assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
     await fleet.add_roster(0, notes)
@@ -148,7 +148,7 @@ def test_postdated_replay_endorses_no_link(forgery: str) -> None:
 
 
 @with_fleet
-async def test_abandoned_larger_tree_blocks_no_gate_of_0_5_0(fleet: Fleet, log: SubmittingLog) -> None:
+async def test_abandoned_larger_tree_blocks_no_unsigned_link(fleet: Fleet, log: SubmittingLog) -> None:
     await fleet.cosign_tree(log, range(4), 0, 5)
     await fleet.cosign_tree(log, [1], 5, 9)
     note = parse_note(log.sign_note(6, replica_count=0))
@@ -272,19 +272,6 @@ async def test_owner_key_claims_no_log_that_its_witnesses_and_shard_have_lost(
     require_promise(await read_notes(fleet, 0, log) != notes, "the witness stored another first link")
 
 
-@mark_known_issue("a gate of 0.5.0 signs no link, and its checkpoint names none")
-@with_fleet
-async def test_owner_key_delays_no_roster_change_of_a_gate_of_0_5_0(fleet: Fleet, log: SubmittingLog) -> None:
-    await fleet.cosign_tree(log, range(4), 0, 5)
-    submission = log.build_submission(5, 6)
-    assert (await fleet.submit_checkpoint(0, submission, epoch=1)).status == 403
-    for auditor_name in ("thief", "auditor"):
-        with contextlib.suppress(AuthorizationError):
-            await post_unsigned(fleet, 0, sign_next_link(log, auditor_name))
-    response = await fleet.submit_checkpoint(0, submission, epoch=1)
-    require_promise(response.status == 200, response)
-
-
 async def answer_challenge_without_peers(fleet: Fleet, log: SubmittingLog, peer_size: int) -> Response:
     """Submit size 6 and an unsigned link to witness 0, after two peers with `peer_size` have stopped."""
     await fleet.cosign_tree(log, range(4), 0, 5)
@@ -301,7 +288,7 @@ async def answer_challenge_without_peers(fleet: Fleet, log: SubmittingLog, peer_
 @with_fleet
 async def test_checkpoint_of_silent_peers_endorses_no_link(fleet: Fleet, log: SubmittingLog) -> None:
     assert (await answer_challenge_without_peers(fleet, log, 6)).status == 403
-    with pytest.raises(AuthorizationError, match="upgrade the gate"):
+    with pytest.raises(AuthorizationError, match="too few of the witness's peers answer"):
         await post_unsigned(fleet, 0, sign_next_link(log, "auditor"))
     assert await read_notes(fleet, 0, log) == log.roster_notes
 
@@ -318,12 +305,3 @@ def test_challenge_without_peers_blocks_no_later_endorsement(remedy: str) -> Non
         assert (await fleet.submit_checkpoint(0, log.build_submission(5, 6), epoch=1)).status == 200
 
     endorse_link()
-
-
-@mark_known_issue("journal/bugs/old_gate_cannot_override_lost_witnesses.md")
-@with_fleet
-async def test_gate_of_0_5_0_changes_its_roster_without_half_of_the_witnesses(
-    fleet: Fleet, log: SubmittingLog
-) -> None:
-    response = await answer_challenge_without_peers(fleet, log, 5)
-    require_promise(response.status == 200, response)

@@ -8,7 +8,7 @@ import msgspec
 from egressgate.admin.backup.log_snapshot import LogSnapshot
 from egressgate.admin.node_status import call_own_node, get_local_address
 from egressgate.api.node_status import CONFIRM_COPY, ConfirmedCopy
-from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.node.marker_owner import read_node_marker
 from egressgate.node.restore import HEADER_FILE_NAME
 from egressgate.raft import storage as raft_storage
@@ -51,13 +51,11 @@ class StateCheck:
 
 
 def _ask_running_node(config: NodeConfig, deadline: float) -> NodeState | None:
-    """Return None if the node is stopped, or has not been restarted since the upgrade from 0.5.0."""
+    """Return None if the node is stopped."""
     while _is_listening(config):
         try:
             timeout_seconds = max(deadline - time.monotonic(), 2 * CALL_TIMEOUT_SECONDS)
             return NodeState(confirmed=call_own_node(config, CONFIRM_COPY, timeout_seconds))
-        except NotFoundError:
-            break
         except UnavailableError as error:
             if time.monotonic() >= deadline:
                 return NodeState(f"the node may be behind its group: {error}")

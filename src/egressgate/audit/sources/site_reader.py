@@ -21,7 +21,6 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import (
     EgressGateError,
     InputError,
-    NotFoundError,
     ServerCertificateError,
     UnavailableError,
     VerificationError,
@@ -87,8 +86,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         stop = None
         try:
             # The stop is read first, because committing the signed pause ends it.
-            with suppress(NotFoundError):  # A replica that predates the stop, so that the group has none.
-                stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
+            stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
             reply = await self._client.call(gate.GET_POLICY, Empty(), timeout_seconds)
             ledger = reply.ledger
             position = (ledger.chain.roster.generation, ledger.size)

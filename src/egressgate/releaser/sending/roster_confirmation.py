@@ -19,7 +19,7 @@ from egressgate.api.roster_proof import (
 from egressgate.api.shard import READ_MIRROR_HEAD
 from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
-from egressgate.errors import NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.interfaces import Request
@@ -49,12 +49,7 @@ class RosterConfirmation:
         """Raise `UnavailableError` unless the client now refuses every replica that was replaced."""
         start_time = asyncio.get_running_loop().time()
         request = RosterChallenge(challenge=self._random.randbytes(NONCE_SIZE_BYTES))
-        try:
-            proof = await self._gate.call(PROVE_ROSTER, request, timeout_seconds)
-        except NotFoundError:
-            raise UnavailableError(
-                "no totals were sent, because the gate cannot prove its roster; upgrade its replicas"
-            ) from None
+        proof = await self._gate.call(PROVE_ROSTER, request, timeout_seconds)
         verify_roster_proof(proof, self._gate.add_chain(proof.roster_notes), request.challenge)
         self._expiry_time = start_time + VOUCHER_LIFETIME_SECONDS
 
