@@ -21,31 +21,30 @@ class FrameParser:
 
     def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
         self._max_frame_bytes = max_frame_bytes
-        self._chunks: list[bytes] = []
-        self._missing_bytes = 0  # Until the header or frame that starts in `_chunks` is complete.
+        self._partial_header = b""
+        self._parts: list[bytes] = []  # Of the incomplete frame.
+        self._missing_bytes = 0  # Of that frame.
 
     def parse_frames(self, data: bytes) -> list[bytes]:
         """Return the frames that `data` completes. After a `FormatError` the stream must be closed."""
-        if self._chunks:
-            self._chunks.append(data)
-            self._missing_bytes -= len(data)
-            if self._missing_bytes > 0:
+        frames, offset = [], self._missing_bytes
+        if offset:
+            self._parts.append(data[:offset])
+            self._missing_bytes = max(offset - len(data), 0)
+            if self._missing_bytes:
                 return []
-            data = b"".join(self._chunks)
-            self._chunks.clear()
-        frames = []
-        offset = 0
-        while offset < len(data):
-            start = end = offset + HEADER_SIZE_BYTES
-            if start <= len(data):
-                size_bytes = int.from_bytes(data[offset:start])
-                if size_bytes > self._max_frame_bytes:
-                    raise FormatError(f"frame has {size_bytes} bytes; the limit is {self._max_frame_bytes}")
-                end += size_bytes
-            if end > len(data):
-                self._chunks.append(data[offset:])
-                self._missing_bytes = end - len(data)
-                break
-            frames.append(data[start:end])
-            offset = end
+            frames.append(b"".join(self._parts))
+            self._parts.clear()
+        elif self._partial_header:
+            data, self._partial_header = self._partial_header + data, b""
+        while (start := offset + HEADER_SIZE_BYTES) <= len(data):
+            size_bytes = int.from_bytes(data[offset:start])
+            if size_bytes > self._max_frame_bytes:
+                raise FormatError(f"frame has {size_bytes} bytes; the limit is {self._max_frame_bytes}")
+            if (offset := start + size_bytes) > len(data):
+                self._parts.append(data[start:])
+                self._missing_bytes = offset - len(data)
+            else:
+                frames.append(data[start:offset])
+        self._partial_header = data[offset:]
         return frames

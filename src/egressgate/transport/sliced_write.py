@@ -9,8 +9,9 @@ SLICE_SIZE_BYTES = 128 * 1024
 
 def write_message(transport: asyncio.WriteTransport, head: bytes, body: bytes) -> None:
     """Write `head` and `body` without yielding, so that no other message can come between the slices."""
-    transport.write(head + body[:SLICE_SIZE_BYTES])
+    view = memoryview(body)
+    transport.write(head + view[:SLICE_SIZE_BYTES])
     for start in range(SLICE_SIZE_BYTES, len(body), SLICE_SIZE_BYTES):
         if transport.is_closing():
             return
-        transport.write(body[start : start + SLICE_SIZE_BYTES])
+        transport.write(view[start : start + SLICE_SIZE_BYTES])

@@ -50,6 +50,8 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
             server_side=server_hostname is None,
             server_hostname=server_hostname or None,
         )
+        # `SSLObject` would add a Python call for each record.
+        self._codec: ssl.SSLObject = self._tls._sslobj  # type: ignore[attr-defined]
         self._partial_record = b""
         self._is_established = self._is_closing = False
         self._read_size_bytes, self._low_water_bytes = READ_SIZE_BYTES, 1
@@ -86,7 +88,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
                     return
                 continue
             try:
-                parts.append(self._tls.read(_MAX_PLAINTEXT_BYTES))
+                parts.append(self._codec.read(_MAX_PLAINTEXT_BYTES))
                 has_ended = not parts[-1]
             except ssl.SSLWantReadError:  # The record has no application data.
                 self._send_records()
@@ -126,10 +128,11 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self.is_closing():
             view, records = memoryview(data), []
+            encrypt, take_record = self._codec.write, self._outgoing.read
             for start in range(0, len(view), _MAX_PLAINTEXT_BYTES):
-                self._tls.write(view[start : start + _MAX_PLAINTEXT_BYTES])
-                records.append(self._outgoing.read())
-            self._tcp.write(b"".join(records))
+                encrypt(view[start : start + _MAX_PLAINTEXT_BYTES])
+                records.append(take_record())
+            self._tcp.writelines(records)
 
     def get_write_buffer_size(self) -> int:
         return self._tcp.get_write_buffer_size()
