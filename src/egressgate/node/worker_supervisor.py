@@ -110,7 +110,8 @@ class _WorkerHandle:
         self.pid, self._socket = child
         self.relay = WorkerRelayServer(scheduler)
         self.metrics: dict[str, float] = {}  # Empty until the worker has started.
-        self.report_count = 0
+        # Checks are counted, not timed, so a pause of the whole machine kills no worker.
+        self.unanswered_check_count = 0
         self.has_reported = asyncio.Event()  # Since the last request for a report.
         self._socket.setblocking(False)
 
@@ -125,6 +126,9 @@ class _WorkerHandle:
         with contextlib.suppress(OSError):
             return bool(socket.send_fds(self._socket, [msgspec.msgpack.encode(instruction)], descriptors))
         return False
+
+    def is_running(self) -> bool:
+        return bool(self.metrics) and self.unanswered_check_count <= 1
 
     def count_unread_bytes(self) -> int:
         return int.from_bytes(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
@@ -153,7 +157,7 @@ class _WorkerHandle:
                 get_log_stream().write(message.text)
             else:
                 self.metrics = message.metrics
-                self.report_count += 1
+                self.unanswered_check_count = 0
                 self.has_reported.set()
 
 
@@ -222,7 +226,7 @@ class WorkerSupervisor:
         metrics = self._former_totals.copy()
         metrics.update(
             workers_configured=len(self._tasks),
-            workers_running=sum(bool(worker.metrics) for worker in self._workers),
+            workers_running=sum(worker.is_running() for worker in self._workers),
             worker_restarts_total=self._restart_count,
             http_active_requests=-len(self._scheduler.queue),  # A worker counts these as active.
             http_queued_requests=len(self._scheduler.queue),
@@ -237,8 +241,8 @@ class WorkerSupervisor:
     def _hand_over_socket(self, tcp_socket: socket.socket, kind: SocketKind) -> bool:
         """The workers take turns, except that one with a backlog, such as a paused one, is passed over."""
         instruction = Instruction(self._reload_count, self._get_minimum_serials(), kind)
-        started = [worker for worker in self._workers if worker.metrics]
-        worker = min(started or self._workers, key=_WorkerHandle.count_unread_bytes, default=None)
+        running = [worker for worker in self._workers if worker.is_running()]
+        worker = min(running or self._workers, key=_WorkerHandle.count_unread_bytes, default=None)
         if worker is None or not worker.send_instruction(instruction, tcp_socket.fileno()):
             return False
         tcp_socket.close()
@@ -270,16 +274,13 @@ class WorkerSupervisor:
     async def _run_worker(self, index: int, worker: _WorkerHandle) -> int:
         await worker.send_setup(replace(self._setup, index=index, reload_count=self._reload_count))
         self._workers.append(worker)
-        # Checks are counted, not timed, so a pause of the whole machine kills no worker.
-        silent_seconds, report_count = 0.0, 0
         while not (worker.relay.is_closed.is_set() or self._is_stopping):
             self._request_report(worker)
+            worker.unanswered_check_count += 1
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(WORKER_CHECK_INTERVAL_SECONDS):
                     await worker.relay.is_closed.wait()
-            silent_seconds += WORKER_CHECK_INTERVAL_SECONDS
-            if worker.report_count != report_count:
-                silent_seconds, report_count = 0.0, worker.report_count
+            silent_seconds = worker.unanswered_check_count * WORKER_CHECK_INTERVAL_SECONDS
             if silent_seconds >= (WORKER_TIMEOUT_SECONDS if worker.metrics else MAX_CALL_SECONDS):
                 logger.warning("killing worker %d, which has not answered for %g s", index, silent_seconds)
                 break

@@ -14,7 +14,7 @@ from egressgate.transport.config import OutboundConfig
 from egressgate.transport.heartbeats import HEARTBEATS_HEADER, HEARTBEATS_VERSION
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_message import encode_head
-from egressgate.transport.http_server import serve_http
+from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.tls import create_outbound_context, create_server_context
@@ -24,7 +24,7 @@ UPLOAD = Request("POST", "/v1/test-chunks", random.Random(0).randbytes(2**19))
 
 
 @contextlib.asynccontextmanager
-async def serve_uploads(directory, may_reply=None):
+async def serve_uploads(directory, may_reply=None, **limits):
     async def count_bytes(request):
         if may_reply is not None and request.body:
             await may_reply.wait()
@@ -33,7 +33,7 @@ async def serve_uploads(directory, may_reply=None):
     router, tls = Router(), Organisation(directory).issue_server()
     router.add_raw("POST", "/", count_bytes, None, 2**20)
     context = create_server_context(tls, require_client_certificate=False)
-    async with serve_http("127.0.0.1:0", router, context) as server:
+    async with serve_http("127.0.0.1:0", router, context, ServerLimits(**limits)) as server:
         yield server, f"https://127.0.0.1:{server.port}", OutboundConfig(ca_file=tls.ca_file)
 
 
@@ -80,6 +80,58 @@ def test_waiting_upload_from_a_reverse_proxy_is_read_before_its_response_begins(
             writer.write(UPLOAD.body[-1:])
             assert await status_line == b"HTTP/1.1 200 OK\r\n"
             writer.close()
+
+    uvloop.run(run())
+
+
+async def start_partial_upload(server, config, size_bytes):
+    context = create_outbound_context(config)
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context)
+    headers = {"content-length": str(len(UPLOAD.body))}
+    writer.write(encode_head(f"POST {UPLOAD.path} HTTP/1.1", headers) + UPLOAD.body[:size_bytes])
+    return reader, writer
+
+
+def test_slow_uploads_that_exceed_the_memory_are_paused_and_none_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(upload_admission, "STALLED_UPLOAD_SECONDS", 3600)
+
+    async def run():
+        limit_bytes, step_bytes = 8 * len(UPLOAD.body), 2**15
+        async with (
+            serve_uploads(tmp_path, max_buffered_bytes=limit_bytes) as (server, _, config),
+            asyncio.timeout(WAIT_TIMEOUT_SECONDS),
+        ):
+            streams = [await start_partial_upload(server, config, 0) for _ in range(12)]
+            for start in range(0, len(UPLOAD.body), step_bytes):  # All would be nearly complete at once.
+                for _, writer in streams:
+                    writer.write(UPLOAD.body[start : start + step_bytes])
+                await asyncio.sleep(0.002)
+            assert [await reader.readline() for reader, _ in streams] == [b"HTTP/1.1 200 OK\r\n"] * 12
+            assert (server.overload_count, server.buffered_bytes, len(server.uploads)) == (0, 0, 0)
+
+    uvloop.run(run())
+
+
+def test_stalled_uploads_lose_their_memory_to_one_that_waits(tmp_path, monkeypatch):
+    monkeypatch.setattr(upload_admission, "STALLED_UPLOAD_SECONDS", 3600)
+
+    async def run():
+        size_bytes = len(UPLOAD.body) - 1
+        async with (
+            serve_uploads(tmp_path, max_buffered_bytes=4 * len(UPLOAD.body)) as (server, url, config),
+            create_outbound_client(config) as http,
+            asyncio.timeout(WAIT_TIMEOUT_SECONDS),
+        ):
+            streams = []
+            for count in (1, 2):
+                streams.append(await start_partial_upload(server, config, size_bytes))
+                await wait_until(lambda count=count: server.buffered_bytes == count * size_bytes)
+            upload = asyncio.create_task(http.send_request(url, UPLOAD, WAIT_TIMEOUT_SECONDS))
+            await wait_until(lambda: server.uploads.paused)
+            for _ in range(2):  # The first check finds how much each has received.
+                server.uploads._refuse_stalled_uploads()
+            assert (await upload).status == 200
+            assert [(await reader.readline())[:12] for reader, _ in streams] == [b"HTTP/1.1 503"] * 2
 
     uvloop.run(run())
 
