@@ -2,7 +2,8 @@
 
 provision   once; copy --dir to every machine, and there run `egressgate cluster up --dir DIR --host HOST`
 night       every site has 40 releases cosigned by its witnesses, and then delivers them. With --rank 8,
-            one is an adapter of 1 MB, and a local cluster's real site makes small releases meanwhile
+            one is an adapter of 1 MB (16 MB with --rank 120), and a local cluster's real site makes
+            small releases meanwhile
 deliveries  every site delivers --releases at a time, with checkpoints that were signed in advance
 idle        no site releases, for --gap-seconds
 observe     on a vendor machine, with --host and the clients' --start-time: its nodes' costs in each round
@@ -113,6 +114,8 @@ def read_counters(nodes: Sequence[NodeStatus], *, is_start: bool = True) -> dict
             counters |= {(label, name): sum_metric(members, f"http_{name}_total") for name in _HTTP_COUNTERS}
             cpu_seconds = read_cpu_seconds(cpu_seconds) if is_start else cpu_seconds
             counters[label, "cpu_microseconds"] = 1e6 * sum(cpu_seconds.values())
+            if worker_pids := cpu_seconds.keys() - {node.pid for node in members}:
+                counters[label, "worker_cpu_microseconds"] = 1e6 * sum(map(cpu_seconds.get, worker_pids))
     return counters
 
 
@@ -124,8 +127,11 @@ def summarize_costs(
     for (label, name), value in read_counters(nodes).items():
         costs[label][name] = round((value - before[label, name]) / site_count, 2)
     for role, (label, _) in _ROLES.items():
-        if sizes_bytes := [_read_peak_memory_bytes(node.pid) for node in nodes if node.role == role]:
+        members = [node for node in nodes if node.role == role]
+        if sizes_bytes := [_read_peak_memory_bytes(node.pid) for node in members]:
             costs[label]["max_memory_mib"] = max(sizes_bytes) >> 20
+        if worker_pids := label_processes(members).keys() - {node.pid for node in members}:
+            costs[label]["max_worker_memory_mib"] = max(map(_read_peak_memory_bytes, worker_pids)) >> 20
     return costs
 
 
@@ -178,9 +184,9 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
             scripted_adapters.wait_for_copies(nodes)
         summary |= summarize_costs(nodes, counters, arguments.sites)
         if arguments.rank and "shard" in summary:
-            # Each of a shard's three replicas stores every byte. With --host, only one of them is measured.
-            size_bytes = scripted_adapters.count_night_bytes(arguments.rank) * (1 if arguments.host else 3)
-            summary["megabytes_per_core_second"] = round(size_bytes / summary["shard"]["cpu_microseconds"])
+            size_bytes = scripted_adapters.count_night_bytes(arguments.rank)
+            # The CPU time is that of all three replicas, until each has every file. With --host, it is one's.
+            summary["payload_mb_per_cpu_second"] = round(size_bytes / summary["shard"]["cpu_microseconds"])
         if small_releases:
             summary["small_releases"] = small_releases
         files = {file for reply in call_clients(None) for file in reply}
@@ -204,7 +210,8 @@ def limit_cores(nodes: Sequence[NodeStatus], core_counts: dict[str, int]) -> Non
     """Make all nodes of a role share that many cores, which no other role or client uses. 0 is no limit."""
     free_cores = sorted(os.sched_getaffinity(0))
     cores = {role: [free_cores.pop() for _ in range(count)] for role, count in core_counts.items()}
-    processes = [(node.pid, cores.get(node.role) or free_cores) for node in nodes]
+    roles = {pid: label.partition("-")[0] for pid, label in label_processes(nodes).items()}
+    processes = [(pid, cores.get(role) or free_cores) for pid, role in roles.items()]
     processes += [(client.pid, free_cores) for client in multiprocessing.active_children()]
     for pid, own_cores in processes:
         for thread in Path(f"/proc/{pid}/task").iterdir():
@@ -217,9 +224,9 @@ def throttle_replica(nodes: Sequence[NodeStatus], share: float) -> Iterator[None
 
     def alternate_signals(pid: int) -> None:
         while not is_finished.wait(share * THROTTLE_PERIOD_SECONDS):
-            os.kill(pid, signal.SIGSTOP)
+            os.killpg(pid, signal.SIGSTOP)
             time.sleep((1 - share) * THROTTLE_PERIOD_SECONDS)
-            os.kill(pid, signal.SIGCONT)
+            os.killpg(pid, signal.SIGCONT)
 
     is_finished = threading.Event()
     if share < 1:
