@@ -42,7 +42,7 @@ spec:
               command:
                 - sh
                 - -c
-                - exec egressgate model merge --label "`date -u +%G-w%V`" --timeout 600 --json --config /vendor/operator.toml
+                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --timeout 600 --json --config /vendor/operator.toml
               resources:
                 requests: {cpu: "1", memory: 2Gi}
               securityContext:
@@ -51,6 +51,8 @@ spec:
                 capabilities: {drop: [ALL]}
               volumeMounts:
                 - {name: config, mountPath: /vendor/operator.toml, subPath: operator.toml}
+                # Loss gradients need a negative learning_rate. See docs/models.md.
+                - {name: config, mountPath: /vendor/recipe.toml, subPath: recipe.toml}
                 - {name: config, mountPath: /vendor/operator/outbound-ca.pem, subPath: outbound-ca.pem}
                 - {name: tls, mountPath: /vendor/operator/tls}
                 - {name: registry, mountPath: /vendor/registry, subPath: registry, readOnly: true}

@@ -15,7 +15,10 @@ from typing import Annotated, Any, TextIO
 
 import msgspec
 import typer
+from typer.core import TyperCommand
+from typer.models import TyperPath
 
+from egressgate.transport.redaction import URL_PREFIX
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 MAX_TIMEOUT_SECONDS = 7 * 86_400
@@ -72,9 +75,25 @@ class OutputState:
 output_state = OutputState()
 
 
+class _Command(TyperCommand):
+    def invoke(self, context: Any) -> Any:
+        """A URL would become a local path with its credentials, so the message omits it."""
+        for parameter in self.params:
+            value = context.params.get(parameter.name) if isinstance(parameter.type, TyperPath) else None
+            paths = value if isinstance(value, list | tuple) else [value]
+            if any(path is not None and URL_PREFIX.match(os.fspath(path)) for path in paths):
+                raise typer.BadParameter("must be a local path, not a URL", context, parameter)
+        return super().invoke(context)
+
+
+class _App(typer.Typer):
+    def command(self, name: str | None = None, **options: Any) -> Any:
+        return super().command(name, cls=_Command, **options)
+
+
 def create_app(summary: str | None = None) -> typer.Typer:
     """Return a command module's `app`. With `summary` it is a group; otherwise it has one command."""
-    app = typer.Typer(
+    app = _App(
         help=summary,
         add_completion=False,
         rich_markup_mode=None,

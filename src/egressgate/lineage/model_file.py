@@ -151,7 +151,13 @@ def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
     Its initial value is the query's `tensors`, or a tensor with the query's name or definition digest. The
     default is zeros. Other tensors are kept, and no merge changes them.
     """
-    return _complete_model(plan, decode_model(model) if model is not None else {}, EMPTY_MODEL_FILES.model)
+    return _complete_model(plan, {} if model is None else _decode_weights(model), EMPTY_MODEL_FILES.model)
+
+
+def _decode_weights(model: bytes) -> Tensors:
+    if not (tensors := decode_model(model)):
+        raise InputError("the model has no tensor; after sharded training, gather the weights before saving")
+    return tensors
 
 
 def build_published_model(
@@ -161,8 +167,7 @@ def build_published_model(
 
     Without `plan`, `site_plans` show the other definitions that a tensor's name could mean.
     """
-    if not (given := decode_model(model)):
-        raise InputError("the model has no tensor")
+    given = _decode_weights(model)
     layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
     site_queries = [query for each in site_plans for query in list_layouts(each).items()]
     site_layouts = [layout for _, layout in site_queries]

@@ -15,6 +15,7 @@ from egressgate.errors import FormatError, InputError
 from egressgate.privacy.bounded_toml import parse_toml
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import SigningKey, parse_signing_key
+from egressgate.transport.redaction import URL_PREFIX
 
 ConfigType = TypeVar("ConfigType", bound=msgspec.Struct)
 
@@ -126,6 +127,10 @@ def load_config(path: Path, struct_type: type[ConfigType]) -> ConfigType:
             raise TypeError(f"Expected a path string, got `{type(value).__name__}`")
         if "\0" in value:
             raise ValueError("Expected a path without a NUL character")
+        if URL_PREFIX.match(value):  # The message omits it, because it may hold a password.
+            raise ValueError(
+                "Expected a local path, not a URL; only `uri` and `payload_uri` take an object store"
+            )
         return Path(os.path.normpath(directory / value))
 
     try:

@@ -74,7 +74,7 @@ def test_error_about_an_invalid_url_holds_no_credential(rest: str) -> None:
 
 def test_url_in_the_directory_setting_is_refused_without_its_credential(tmp_path: Path) -> None:
     (tmp_path / "a.toml").write_text(f'directory = "unsupported://key:{SECRET_KEY}@bucket"')
-    with pytest.raises(InputError, match="set uri") as raised:
+    with pytest.raises(InputError, match="only `uri`") as raised:
         load_config(tmp_path / "a.toml", ScheduleConfig)
     assert SECRET_KEY not in str(raised.value)
 
@@ -97,6 +97,6 @@ def test_url_in_the_register_setting_is_refused_without_its_credential(tmp_path:
         f'unit_register = "s3://key:{SECRET_KEY}@bucket/a.csv"\nsite = "site-0000"\ntrust_file = "a"\n'
         'gate_urls = ["https://127.0.0.1:1"]\ntls = {ca_file = "a", certificate_file = "a", key_file = "a"}'
     )
-    with pytest.raises(InputError, match="unit_register must be a local path") as raised:
+    with pytest.raises(InputError, match=r"local path, not a URL.*unit_register") as raised:
         load_config(tmp_path / "a.toml", ReleaserConfig)
     assert SECRET_KEY not in str(raised.value)

@@ -15,10 +15,12 @@ _INPUT_CAUSES = {
         "authentication failed|no password supplied|unauthorized(?!.*permission denied)|OAuthError"
     ),
     "the server's pg_hba.conf does not admit this client": r"pg_hba\.conf",
-    "the role does not exist": 'role ".*" does not exist',
-    "the database does not exist": 'database ".*" does not exist',
+    "the role does not exist": 'role ".*" does not exist|no such user',
+    "the role may not log in": "not permitted to log in",
+    "the database does not exist": 'database ".*" does not exist|no such database:',
     "the URI is invalid; percent-encode its special characters": (
         "percent-encoded|in URI|URI query parameter|connection option|invalid port"
+        "|unrecognized configuration parameter"
     ),
     "permission is denied": "permission ?(denied|error)|access.?denied|forbidden",
     "its catalog is not configured; set it in .pyiceberg.yaml or PYICEBERG_CATALOG__NAME__URI, "
@@ -44,7 +46,10 @@ _TRANSIENT_CAUSES = {
     "a timeout expired": "timeout|timed out",
     "the connection was lost": "closed the connection|terminating connection|connection (reset|aborted)",
     "the server cancelled the query": "canceling statement",
-    "the server accepts no connection now": "the database system is|too many (clients|connections)",
+    # libpq reports no SQLSTATE for a refused connection, and its text depends on the version and the locale.
+    "the server accepts no connection now": "connection to server .* failed|the database system is",
+    # The classes of connections, rollbacks, resources, operator interventions and system errors, and a lock.
+    "the server could not finish the query": r"\ASQLSTATE (08|40|53|57|58|55P03)",
 }
 _FILE_CAUSES = {
     "one of its files is missing": "(?<!bytes )not ?found|no such file",
@@ -78,7 +83,7 @@ def _convert_error(prefix: str, error: Exception) -> EgressGateError:
     sqlstate = getattr(error, "sqlstate", None)
     detail = f"SQLSTATE {sqlstate}" if sqlstate else type(error).__name__
     for cause, pattern in (_INPUT_CAUSES | _TRANSIENT_CAUSES | _FILE_CAUSES).items():
-        if re.search(pattern, text, re.IGNORECASE):
+        if re.search(pattern, f"{detail} {text}", re.IGNORECASE):
             error_class = UnavailableError if cause in _TRANSIENT_CAUSES else InputError
             return error_class(f"{prefix}: {cause} ({detail})")
     return InputError(f"{prefix}: {detail}; its message is omitted, because it may quote a cell or password")
