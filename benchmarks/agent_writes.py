@@ -15,6 +15,7 @@ def main() -> None:
     table = workload.generate_outcomes(ROW_COUNT, seed=1)
     with tempfile.TemporaryDirectory() as directory:
         writer = OutcomeWriter(directory, datetime.date(2027, 2, 10))
+        plan_writer = OutcomeWriter(directory, datetime.date(2027, 2, 11), plan=workload.build_plan())
         calls = {
             "write_table": partial(writer.write_table, table),
             "write_rows": partial(writer.write_rows, table.to_pylist()),
@@ -22,6 +23,8 @@ def main() -> None:
                 writer.write_rows, workload.generate_outcomes(ROW_COUNT, seed=1, dimension=8).to_pylist()
             ),
             "write_rows, no vector": partial(writer.write_rows, table.drop_columns("update").to_pylist()),
+            "write_table, with the plan": partial(plan_writer.write_table, table),
+            "write_rows, with the plan": partial(plan_writer.write_rows, table.to_pylist()),
         }
         for name, call in calls.items():
             call()

@@ -8,10 +8,13 @@
 import datetime
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 
 from egressgate.releaser.writer import OutcomeWriter
+
+PLAN_FILE = Path(__file__).with_name("plan.toml")  # A row that its queries cannot use raises InputError.
 
 
 def review_contracts(hour: int) -> Iterator[dict[str, object]]:
@@ -27,7 +30,7 @@ def review_contracts(hour: int) -> Iterator[dict[str, object]]:
 
 
 def main() -> None:
-    writer = OutcomeWriter(sys.argv[1], datetime.date.fromisoformat(sys.argv[2]))
+    writer = OutcomeWriter(sys.argv[1], datetime.date.fromisoformat(sys.argv[2]), plan=PLAN_FILE)
     for hour in range(24):
         writer.write_rows(review_contracts(hour), name=f"hour-{hour:02}")  # A retry replaces the same part.
     writer.mark_complete()

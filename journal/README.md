@@ -17,6 +17,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [weekly-queries](weekly-queries.md): The charges and withdrawals of weekly queries
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
+- [producer-checks](producer-checks.md): The producer's call fails, not the night
+- [backlog](backlog.md): A backlog ends with its period
 - [ambiguous-rows](ambiguous-rows.md): Rows that are ambiguous, and what a unit is
 - [repeated-rows](repeated-rows.md): A repeated row counts once
 - [declared-units](declared-units.md): A unit has one text, which the site can declare
@@ -91,6 +93,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 
 ## Keys and deployment
 
+- [unmeant-input](unmeant-input.md): A command refuses what cannot be meant
 - [joining-and-rotation](joining-and-rotation.md): Joining, rotation and recovery
 - [roster-handover](roster-handover.md): A key change is finished by a handover entry
 - [roster-delivery](roster-delivery.md): Rosters travel in their own request
@@ -164,6 +167,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 
 ## Speed
 
+- [event-loop-results](event-loop-results.md): No result passes through `asyncio.run`
 - [where-the-time-goes](where-the-time-goes.md): Where the time of an adapter night goes
 - [cold-operations](cold-operations.md): The cost of a commit, a barrier and an RPC with cold caches
 - [command-times](command-times.md): Command times, and what `--timeout` bounds

@@ -13,3 +13,5 @@
 **Test.** `test_writer_refuses_a_table_whose_declared_tensors_are_binary`, which fails without the fix. `test_declared_struct_members_that_are_json_text_are_summed` is expected to fail.
 
 **Cost.** None.
+
+**Closed in 0.7.0.** The writer decodes JSON text in a declared column. See [the producer's check](../producer-checks.md).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Open.** The release check found that a number in place of a declared tensor is still confirmed and skipped. No fix was tried. `test_writer_refuses_a_number_for_a_declared_tensor` is expected to fail.
+
+**Closed in 0.7.0.** Every cell of a declared column is converted or refused. See [the producer's check](../producer-checks.md).

@@ -29,3 +29,5 @@ one at a time, and any rule that holds the full table back has a step at which o
 Two cases in `test_holding_back.py` are expected to fail.
 
 **Cost.** A site with another exporter adds two settings. For a query with `dimension`, the scheduler reads each typed file's schema a second time. Speed was not measured.
+
+**Closed in 0.7.0** for a site without the setting. See [the producer's check](../producer-checks.md).

@@ -12,3 +12,5 @@ which `test_further_member_of_one_struct_skips_only_its_row` shows. The readers 
 **Open.** The agent must pass `tables`, and the manual now says so.
 
 **Test.** `test_null_member_of_an_undeclared_struct_is_zero` is expected to fail.
+
+**Closed in 0.7.0.** The readers insert the zeros, and refuse a struct whose type lacks a tensor. See [the producer's check](../producer-checks.md).

@@ -15,3 +15,5 @@ Naming a part after its content would drop the second of those.
 **Test.** `test_retry_of_a_failed_write_without_a_name_counts_once`. `test_repetition_of_a_confirmed_write_without_a_name_counts_once` is expected to fail.
 
 **Cost.** The rows of a failed write that is never retried may be replaced. Their outcome was unknown anyway.
+
+**Closed in 0.7.0** for default settings: such a day waits for a declaration. See [the producer's check](../producer-checks.md).

@@ -14,3 +14,5 @@ Such a day is again held back only if the query's table has no file and no decla
 No row decides in these ways once `mark_complete` names the plan's tables and `ambiguous_rows` is `"skip"`.
 
 **Test.** `test_undeclared_unread_table_holds_back_no_day_with_gradients`. `test_only_row_of_an_unread_table_does_not_decide_whether_the_day_leaves` is expected to fail.
+
+**Closed in 0.7.0** by [the producer's check](../producer-checks.md). Both heuristics are gone, and only `ambiguous_rows` decides.

@@ -26,6 +26,7 @@ SERVICE_COMMANDS = {
     "watch": ("auditor", "audit", "--watch", "--json"),
 }
 SCHEDULE = '\n[schedule]\ndirectory = "%s"\nretry_interval_seconds = 2\n'
+SCHEDULE += 'equal_rows = "count"\nambiguous_rows = "skip"\n'  # The writers of `write_day.py` have no plan.
 
 
 class RollingUpgrade:

@@ -69,7 +69,6 @@ from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.sources.schema_checks import (
     check_table_schemas,
     check_vector_types,
-    refuse_inferred_sizes,
 )
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -509,11 +508,9 @@ class ReleaseClient:
             return []
         plan, queries, warnings = decode_plan(encoded_plan), decode_plan(due_plan).queries, []
         checks = [
-            functools.partial(refuse_exported_files, files, queries, self._read_options, schedule),
+            functools.partial(refuse_exported_files, files, plan, queries, self._read_options, schedule),
             functools.partial(check_table_schemas, files, plan, queries, is_unattended=True),
         ]
-        if schedule.ambiguous_rows is None:
-            checks.append(functools.partial(refuse_inferred_sizes, files, queries))
         if schedule.ambiguous_rows != "skip":
             checks.append(functools.partial(check_vector_types, files, plan, queries))
         for check_declaration in checks:

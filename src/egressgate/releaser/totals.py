@@ -305,7 +305,8 @@ def _compute_table_totals(
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
         keys = counts.boundary_unit_hashes, counts.unit_checksums
         with convert_file_errors("cannot compare the outcome files"):
-            causes.add_anomalies(find_copies(files, counts.by_file, *keys, column_names))
+            copies = find_copies(files, counts.by_file, *keys, column_names, options.has_distinct_rows)
+            causes.add_anomalies(copies)
         if options.has_distinct_rows:
             refuse_repeated_rows(files, layout, cancellation)
     causes.add_anomalies(nested_units.list_anomalies())

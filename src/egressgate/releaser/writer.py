@@ -53,6 +53,7 @@ from egressgate.releaser.sources.store import StoreOutageError, make_outages_ret
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
 
 if TYPE_CHECKING:
+    from egressgate.privacy.plan import Plan
     from egressgate.releaser.sources.arrow_data import ArrowData
     from egressgate.releaser.sources.object_store import ObjectStore
 
@@ -85,7 +86,11 @@ class OutcomeWriter:
 
     `tables` declares every named table that the agent writes, as {TABLE: {COLUMN: {NAME: tensor or shape}}},
     with only the columns that have tensors. The releaser then holds back a day that contradicts its plan.
-    The TABLE None is the main table. A declared tensor that is None or absent is zero.
+    The TABLE None is the main table. A declared tensor that is None or absent is zero, and any other cell of
+    a declared column that the releaser would skip raises InputError.
+
+    `plan` is the site's plan or its file. It declares the plan's tables, and extends that check to every cell
+    that a query reads. A write that raises InputError publishes none of its rows.
     """
 
     def __init__(
@@ -94,10 +99,18 @@ class OutcomeWriter:
         window: datetime.date,
         *,
         tables: DeclaredTables | None = None,
+        plan: "str | os.PathLike[str] | Plan | None" = None,
     ) -> None:
         if isinstance(window, datetime.datetime) and window.utcoffset():
             raise InputError(f"window must be a UTC date, but {window} has another time zone; pass a date")
         self._tables: TableSchemas = UNSET if tables is None else convert_table_schemas(tables)
+        self._plan = None
+        if plan is not None:
+            from egressgate.releaser.writer_plan import WriterPlan  # It loads pyarrow and NumPy.
+
+            self._plan = WriterPlan(plan, window)
+            self._plan.check_declaration(self._tables or {})
+            self._tables = self._plan.tables
         self._is_declaration_stored = False
         self._day = open_day(directory, f"{window:%Y-%m-%d}")
         self.directory: OutcomePath = self._day.directory
@@ -113,11 +126,12 @@ class OutcomeWriter:
         A retry needs a new generator or iterator.
         """
         _check_part_name(name)
-        schema = self._get_schema(table_name)
+        stamp, schema = self._get_stamp(name, table_name), self._get_schema(table_name)
         with open_rows(rows) as iterator:
             if may_be_consumed(rows):
                 iterator = refuse_empty_iterator(iterator, partial(self._has_row_part, name, table_name))
-            return self._publish_rows(refuse_unreadable_columns(iterator, schema), name, table_name, schema)
+            iterator = refuse_unreadable_columns(iterator, schema)
+            return self._publish_rows(iterator, name, table_name, schema, stamp)
 
     @make_outages_retryable()
     def write_table(
@@ -134,7 +148,7 @@ class OutcomeWriter:
         written as rows, unless a column is a pyarrow array or has a nested Arrow type.
         """
         _check_part_name(name)
-        schema = self._get_schema(table_name)
+        stamp, schema = self._get_stamp(name, table_name), self._get_schema(table_name)
         if isinstance(converted := convert_table(table), Iterator):
             return self.write_rows(converted, name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
@@ -144,7 +158,7 @@ class OutcomeWriter:
         refuse_unreadable_tensors(table := converted, schema)
         if table_name is not None or schema:
             return self._publish_part(
-                name, TABLE_PART_SUFFIX, partial(write_tensor_table, table, schema), table_name
+                name, TABLE_PART_SUFFIX, partial(write_tensor_table, table, schema, stamp), table_name
             )
         if self._has_part(name, ".parquet"):
             import pyarrow.parquet as pq
@@ -155,7 +169,7 @@ class OutcomeWriter:
         return self._publish_part(
             name,
             TABLE_PART_SUFFIX,
-            lambda file: write_frames(file, TABLE_PART_MAGIC, encode_table_frames(table)),
+            lambda file: write_frames(file, TABLE_PART_MAGIC, encode_table_frames(table, stamp)),
         )
 
     @make_outages_retryable()
@@ -167,20 +181,22 @@ class OutcomeWriter:
             raise build_completion_error(self.directory)
 
     def _publish_rows(
-        self, rows: Iterable[Row], name: str | None, table_name: str | None, schema: TableSchema
+        self, rows: Iterable[Row], name: str | None, table_name: str | None, schema: TableSchema, stamp: bytes
     ) -> OutcomePath:
         if table_name is not None or schema:
             # An agent that writes only a main table without tensors need not load NumPy.
             from egressgate.releaser.parts.tensor_cells import write_tensor_rows
 
             return self._publish_part(
-                name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows, schema), table_name
+                name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows, schema, stamp), table_name
             )
         if self._has_part(name, ".jsonl"):
             lines = (encode_row(row) + b"\n" for row in rows)
             return self._publish_part(name, ".jsonl", lambda file: file.writelines(lines))
         return self._publish_part(
-            name, ROW_PART_SUFFIX, lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
+            name,
+            ROW_PART_SUFFIX,
+            lambda file: write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows, stamp)),
         )
 
     def _store_declaration(self) -> None:
@@ -191,6 +207,11 @@ class OutcomeWriter:
     def _has_row_part(self, name: str | None, table_name: str | None) -> bool:
         path = name and _get_table_prefix(table_name) + name
         return self._has_part(path, ROW_PART_SUFFIX) or self._has_part(path, ".jsonl")
+
+    def _get_stamp(self, name: str | None, table_name: str | None) -> bytes:
+        """A restarted agent would write a part without `name` again, so that has none."""
+        stamp = self._plan.get_stamp(table_name) if self._plan else b""
+        return stamp if name else b""
 
     def _get_schema(self, table_name: str | None) -> TableSchema:
         """Raise InputError if the agent has declared its tables, and `table_name` is not one of them."""
@@ -236,6 +257,8 @@ class OutcomeWriter:
                 return self._day.has_copy(prefix + part_name + suffix, data)
             return False
 
+        if self._plan:
+            write_content = self._plan.add_check(write_content, table_name, suffix)
         prefix, sealed_names = _get_table_prefix(table_name), list[str]()
         failed_names = _FAILED_PART_NAMES.setdefault((self.directory / prefix, suffix), {})
         stored_names, own_names = list[str](), list[str]()

@@ -59,6 +59,11 @@ class TableCase(NamedTuple):
     table: pa.Table
     expected_values: dict[str, list[float]]
 
+    @property
+    def has_wrong_shape(self) -> bool:
+        """Whether a cell contradicts the tensors of the plan. Only the Arrow kind "tensors" masks it."""
+        return any(isinstance(row["x"], dict) and isinstance(row["x"]["b"], list) for row in self.rows)
+
     def select_rows(self, start: int, end: int) -> "TableCase":
         return self._replace(rows=self.rows[start:end], table=self.table[start:end])
 

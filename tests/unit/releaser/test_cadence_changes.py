@@ -210,8 +210,13 @@ def test_scheduler_sends_no_old_day_under_a_daily_plan_and_the_week_under_a_week
     run_scenario(check_days, plan_toml=WEEKLY_PLAN_TOML, log_format=3)
 
 
-def test_sunday_whose_weekly_query_lacks_budget_waits_for_the_next_period(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_spare_runs", [True, False])
+def test_sunday_whose_weekly_query_lacks_budget_waits_only_for_a_period_with_spare_runs(
+    tmp_path: Path, has_spare_runs: bool
+) -> None:
     async def check_sunday(site: ClientSite) -> None:
+        if has_spare_runs:  # A new delta waits for the next period.
+            await site.submit_action(SetBudget(epsilon="8", delta="1e-7", runs_per_period=120))
         # The period is the first quarter, which ends on a Wednesday, and has 13 Sundays.
         end_age_days = (START_DATE - convert_to_date((await site.fetch_ledger()).period.end)).days
         sunday_age_days = end_age_days + 4
@@ -228,8 +233,8 @@ def test_sunday_whose_weekly_query_lacks_budget_waits_for_the_next_period(tmp_pa
             await asyncio.sleep(120)
         ledger = await site.fetch_ledger()
         window = START_DATE - datetime.timedelta(days=sunday_age_days)
-        assert [ledger.is_released(window, name) for name in ("tasks", "update")] == [True, True]
-        assert not scheduler.metrics.partial_windows
+        assert [ledger.is_released(window, name) for name in ("tasks", "update")] == [True, has_spare_runs]
+        assert scheduler.metrics.partial_windows == (set() if has_spare_runs else {window})
 
     plan_toml = TABLE_PLAN_TOML + b"weight = 9\n"
     run_scenario(check_sunday, plan_toml=plan_toml, log_format=3, runs_per_period=5)

@@ -54,7 +54,9 @@ def test_export_is_held_back_until_the_site_declares_its_units_and_rows(
 ) -> None:
     for age_days, name in enumerate(["a.egrows", "import.parquet", "a.csv"], 1):
         export_day(tmp_path, age_days, name, {"contract_id": ["7"], "update": [VECTOR]})
-    check_released_ages(tmp_path, [1, 2] if remedy else [1, 2, 3], **settings)
+    # A writer and an import spell each unit once, but nothing has checked the lengths of their lists.
+    expected_ages = [] if "ambiguous_rows" in settings else [1, 2] if remedy else [1, 2, 3]
+    check_released_ages(tmp_path, expected_ages, **settings)
     assert remedy in caplog.text if remedy else "held back" not in caplog.text
 
 
@@ -82,8 +84,9 @@ def test_day_that_release_refuses_is_held_back_if_the_site_rules_out_ambiguous_r
     [
         *((name, "skip", [1, 2, 3, 4]) for name in ("a.parquet", "a.arrow", "a.egtable")),
         ("a.egtable", "never", [1, 3, 4]),
-        ("a.egtable", None, [3, 4]),
-        ("import.parquet", None, [1, 3, 4]),  # The source table declares its type.
+        ("a.egtable", None, []),
+        ("import.parquet", None, [1]),  # The source table declares its type.
+        ("import.parquet", "skip", [1, 2, 3, 4]),
     ],
 )
 def test_only_the_site_decides_whether_a_fixed_size_holds_back_a_day(
@@ -103,7 +106,7 @@ def test_only_the_site_decides_whether_a_fixed_size_holds_back_a_day(
     for age_days, column in enumerate(columns, 1):
         export_day(tmp_path, age_days, name, {"contract_id": ["c1"], "update": column})
     check_released_ages(tmp_path, expected_ages, ambiguous_rows=ambiguous_rows)
-    assert ("set ambiguous_rows" in caplog.text) == (1 not in expected_ages)
+    assert ("set ambiguous_rows" in caplog.text) == (ambiguous_rows is None)
 
 
 def test_release_refuses_a_repetition_if_the_site_rules_out_equal_rows(tmp_path: Path) -> None:

@@ -23,9 +23,11 @@ from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser import OutcomeWriter, seal_outcomes
+from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.readers import repeated_rows
 from egressgate.releaser.sources.day_directories import DayDirectories
+from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_file_totals
 from tests.support.object_store import StoreRequest, serve_object_store
@@ -69,6 +71,16 @@ def read_scheduled_day(plan: Plan, day: Path, **options: Any) -> tuple[list[floa
     totals = compute_file_totals(encode_plan(plan), files, options=ReadOptions(is_unattended=True, **options))
     values = [round(value, 3) for value in decode_values(plan.queries[0], totals.payloads["q"])]
     return values, files.warnings + totals.diagnostics.list_warnings()
+
+
+def read_day_of_site(plan: Plan, day: Path, ambiguous_rows: Any) -> tuple[list[float], list[str]]:
+    """Like `read_scheduled_day`, at a site that has made every declaration but perhaps `ambiguous_rows`."""
+    files, *_ = DayDirectories(day.parent).list_files(WINDOW)
+    schedule = ScheduleConfig(directory=day.parent, equal_rows="count", ambiguous_rows=ambiguous_rows)
+    refuse_exported_files(files, plan, plan.queries, ReadOptions(unit_pattern=".*"), schedule)
+    return read_scheduled_day(
+        plan, day, has_valid_rows=ambiguous_rows == "never", has_ambiguous_rows=ambiguous_rows == "skip"
+    )
 
 
 def export_units(day: Path, path_template: str, units: list[str]) -> None:
@@ -135,7 +147,6 @@ def write_gradients(day: Path, table_name: str, column: str, cells: list[Any], *
 @pytest.mark.parametrize(
     ("table_name", "column", "tensors", "message"),
     [
-        ("other", "x", TENSORS, r"declares only \['other'\]"),
         ("g", "other", TENSORS, r"declares tensors in \['other'\]"),
         ("g", "x", {"a": TENSORS["a"]}, "tensor 'b' is absent"),
         ("g", "x", TENSORS | {"a": TENSORS["a"].T}, r"tensor 'a' is \[40, 2\]"),
@@ -188,15 +199,18 @@ def test_rows_for_tensors_need_a_declaration(
         read_scheduled_day(TENSOR_PLAN, day)
 
 
-def test_undeclared_table_is_empty_unless_the_day_has_one_that_no_query_reads(day: Path) -> None:
-    write_gradients(day, "g", "x", [])
-    (day / "_SUCCESS").touch()
-    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [0] * 83
-    (day / "_SUCCESS").unlink()
-    write_gradients(day, "gradient", "x", [TENSORS])
-    (day / "_SUCCESS").touch()
-    with pytest.raises(InputError, match=r"no query reads, \['gradient'\], and nothing declares"):
-        read_scheduled_day(TENSOR_PLAN, day)
+@pytest.mark.parametrize("tables", [None, {"gradient": {"x": SHAPES}}])
+def test_table_that_no_query_reads_needs_the_declaration_of_the_site(
+    day: Path, complete_day: CompleteDay, tables: Any
+) -> None:
+    write_gradients(day, "gradient", "x", [TENSORS], tables=tables)
+    complete_day(day)
+    with pytest.raises(InputError, match=r"a table that no query reads.* set ambiguous_rows"):
+        read_day_of_site(TENSOR_PLAN, day, None)
+    with pytest.raises(InputError, match=r"expected the table 'g', and found \['gradient'\]"):
+        read_day_of_site(TENSOR_PLAN, day, "never")
+    values, warnings = read_day_of_site(TENSOR_PLAN, day, "skip")
+    assert values == [0] * 83 and warnings[0].startswith("unknown_table: ")
 
 
 FLOATS = pa.list_(pa.float32())
@@ -296,13 +310,11 @@ def test_list_is_the_same_unit_in_arrow_and_pandas(day: Path, units: pa.Array) -
         *(np.ones(84), [1.0] * 84),
     ],
 )
-def test_writer_refuses_a_part_in_which_no_cell_has_the_declared_shapes(day: Path, cell: Any) -> None:
+def test_writer_refuses_a_part_in_which_a_cell_lacks_the_declared_shapes(day: Path, cell: Any) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
-    with pytest.raises(InputError, match=r"in every row, column 'x' has a .* than tables declares"):
-        writer.write_rows([{"unit": "u", "x": cell}] * 2, table_name="g")
+    with pytest.raises(InputError, match=r"row 1: column 'x' has a .* than tables declares"):
+        writer.write_rows([{"unit": "v", "x": TENSORS}, {"unit": "u", "x": cell}], table_name="g")
     assert not list(day.iterdir())
-    writer.write_rows([{"unit": "u", "x": cell}, {"unit": "v", "x": TENSORS}], table_name="g")
-    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
 
 
 @pytest.mark.parametrize("is_arrow", [False, True])
@@ -489,37 +501,30 @@ def test_no_unread_parquet_cell_holds_back_a_day_of_distinct_rows(day: Path) -> 
     assert read_scheduled_day(COUNT_PLAN, day, has_distinct_rows=True) == ([6], [])
 
 
-# By default, a site with OutcomeWriter's parts alone declares nothing.
-VALID_ROW_DECLARATIONS = [
-    True,
-    pytest.param(
-        False,
-        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: one row could decide"),
-    ),
-]
-
-
-@pytest.mark.parametrize("has_valid_rows", VALID_ROW_DECLARATIONS)
-def test_misspelled_table_of_an_undeclared_count_holds_back_the_day(day: Path, has_valid_rows: bool) -> None:
+@pytest.mark.parametrize("ambiguous_rows", [None, "never"])
+def test_misspelled_table_of_an_undeclared_count_holds_back_the_day(day: Path, ambiguous_rows: Any) -> None:
     write_gradients(day, "review", "x", [1])
     seal_outcomes(day)
     plan = build_plan(Query(name="q", kind="count", table="reviews", clip_norm=1))
-    assert is_held_back(plan, day, has_valid_rows=has_valid_rows)
+    with pytest.raises(InputError, match=r"ambiguous_rows|misspelled|no value is usable"):
+        read_day_of_site(plan, day, ambiguous_rows)
 
 
-@pytest.mark.parametrize("has_valid_rows", VALID_ROW_DECLARATIONS)
-def test_variable_list_of_the_wrong_length_holds_back_the_day(day: Path, has_valid_rows: bool) -> None:
+@pytest.mark.parametrize("ambiguous_rows", [None, "never"])
+def test_variable_list_of_the_wrong_length_holds_back_the_day(day: Path, ambiguous_rows: Any) -> None:
     write_table(day / "a.parquet", {"unit": ["u"], "x": [[1.0] * 84]})
     seal_outcomes(day)
-    assert is_held_back(MAIN_TENSOR_PLAN, day, has_valid_rows=has_valid_rows)
+    with pytest.raises(InputError, match=r"ambiguous_rows|misspelled|no value is usable"):
+        read_day_of_site(MAIN_TENSOR_PLAN, day, ambiguous_rows)
 
 
-@pytest.mark.parametrize("has_valid_rows", VALID_ROW_DECLARATIONS)
-def test_numeric_column_with_only_text_holds_back_the_day(day: Path, has_valid_rows: bool) -> None:
+@pytest.mark.parametrize("ambiguous_rows", [None, "never"])
+def test_numeric_column_with_only_text_holds_back_the_day(day: Path, ambiguous_rows: Any) -> None:
     write_table(day / "a.csv", {"unit": ["u", "v"], "x": ["high", "low"]})
     seal_outcomes(day)
     plan = build_plan(Query(name="q", kind="sum", column="x", clip_norm=1))
-    assert is_held_back(plan, day, has_valid_rows=has_valid_rows)
+    with pytest.raises(InputError, match=r"ambiguous_rows|misspelled|no value is usable"):
+        read_day_of_site(plan, day, ambiguous_rows)
 
 
 @pytest.mark.parametrize("suffix", ["jsonl", "csv", "parquet", "arrow"])
@@ -605,14 +610,14 @@ def test_size_that_an_exporter_inferred_from_the_only_unit_holds_no_day_back(day
 
 @pytest.mark.parametrize("has_row", [False, True])
 @pytest.mark.parametrize("tables", [{"other": {}}, {"other": {}, "g": {}}])
-def test_writer_of_an_unread_table_must_name_the_table_of_another_writer(
+def test_writer_of_an_unread_table_need_not_name_the_table_of_another_writer(
     day: Path, complete_day: CompleteDay, tables: Any, has_row: bool
 ) -> None:
     write_gradients(day, "other", "x", [1], tables=tables)
     if has_row:
         write_gradients(day, "g", "x", [TENSORS], tables={"g": {"x": SHAPES}})
     complete_day(day)
-    assert is_held_back(TENSOR_PLAN, day) == ("g" not in tables)
+    assert read_day_of_site(TENSOR_PLAN, day, "skip")[0] == [has_row] * 83
     (day / "_SUCCESS").unlink()
     OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}}).mark_complete()
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [has_row] * 83
@@ -795,7 +800,6 @@ def test_repetition_in_another_format_holds_back_a_day_of_distinct_rows(day: Pat
     assert is_held_back(COUNT_PLAN, day, has_distinct_rows=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/struct_null_tensor_drops_row.md")
 def test_null_member_of_an_undeclared_struct_is_zero(day: Path) -> None:
     cells = pa.array([FLAT_TENSORS, FLAT_TENSORS | {"b": None}])
     OutcomeWriter(day.parent, WINDOW).write_table(pa.table({"unit": [1, 2], "x": cells}), table_name="g")
@@ -833,20 +837,21 @@ def test_undeclared_unread_table_holds_back_no_day_with_gradients(day: Path) -> 
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unread_table_row_holds_day.md")
 @pytest.mark.parametrize("tables", [None, {"other": {}}])
 def test_only_row_of_an_unread_table_does_not_decide_whether_the_day_leaves(day: Path, tables: Any) -> None:
     OutcomeWriter(day.parent, WINDOW).write_rows([{"unit": "u"}])
-    was_held_back = is_held_back(TENSOR_PLAN, day)
-    write_gradients(day, "other", "x", [1], tables=tables)
-    assert is_held_back(TENSOR_PLAN, day) == was_held_back
+    for row_count in (0, 1):
+        write_gradients(day, "other", "x", [1] * row_count, tables=tables)
+        seal_outcomes(day)
+        assert read_day_of_site(TENSOR_PLAN, day, "skip")[0] == [0] * 83
+        (day / "_SUCCESS").unlink()
 
 
 @pytest.mark.parametrize("convert", [bytes, memoryview])
 def test_writer_refuses_a_part_whose_declared_tensors_are_buffers(day: Path, convert: Any) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
     cell = {name: convert(tensor) for name, tensor in TENSORS.items()}
-    with pytest.raises(InputError, match="in every row, column 'x'"):
+    with pytest.raises(InputError, match="row 0: column 'x' has"):
         writer.write_rows([{"unit": "u", "x": cell}], table_name="g")
 
 
@@ -875,11 +880,6 @@ def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Pa
     assert len(requests) < 100
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/buffer_gradient_is_confirmed_and_skipped.md",
-)
 def test_writer_refuses_a_number_for_a_declared_tensor(day: Path) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
     with pytest.raises(InputError):
@@ -915,26 +915,21 @@ def test_declared_tensors_that_are_json_in_bytes_are_summed(day: Path, cell: Any
 )
 def test_writer_refuses_a_table_whose_declared_tensors_are_binary(day: Path, cells: pa.Array) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
-    with pytest.raises(InputError, match="in every row, column 'x'"):
+    with pytest.raises(InputError, match="row 0: column 'x' has"):
         writer.write_table(pa.table({"unit": ["u"], "x": cells}), table_name="g")
     writer.write_table(pa.table({"unit": ["u"], "x": [FLAT_TENSORS], "note": cells}), table_name="g")
     assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
 
 
 @pytest.mark.parametrize("is_dictionary", [False, True])
-def test_writer_refuses_a_binary_column_of_json_tensors(day: Path, is_dictionary: bool) -> None:
+def test_binary_column_of_json_tensors_is_summed(day: Path, is_dictionary: bool) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
-    cells = pa.array([json.dumps(JSON_TENSORS).encode()])
+    cells = pa.array([json.dumps({name: tensor.tolist() for name, tensor in TENSORS.items()}).encode()])
     table = pa.table({"unit": ["u"], "x": cells.dictionary_encode() if is_dictionary else cells})
-    with pytest.raises(InputError, match=r"column 'x' .* cast it to string"):
-        writer.write_table(table, table_name="g")
+    writer.write_table(table, table_name="g")
+    assert read_scheduled_day(TENSOR_PLAN, day)[0] == [1] * 83
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/binary_struct_gradient_is_confirmed_and_skipped.md",
-)
 def test_declared_struct_members_that_are_json_text_are_summed(day: Path) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
     writer.write_table(pa.table({"unit": ["u"], "x": [JSON_TENSORS]}), table_name="g")

@@ -151,10 +151,12 @@ def test_day_from_two_paths_has_the_reference_totals_or_is_refused(tmp_path: Pat
         half = case.select_rows(index * ROW_COUNT // 2, (index + 1) * ROW_COUNT // 2)
         try:
             write_part(writer, half, path_name, f"part-{index}", table_name)
-        except InputError:
-            assert path_name.startswith("retried") or SOURCES[path_name].may_refuse
+        except InputError as error:
+            is_wrong_shape = half.has_wrong_shape and "column 'x' has a tensor" in str(error)
+            assert is_wrong_shape or path_name.startswith("retried") or SOURCES[path_name].may_refuse
             assert not list(tmp_path.rglob(f"part-{index}*"))
             return
+        assert not half.has_wrong_shape or case.vector_kind == "tensors"
     writer.mark_complete()
     if has_struct_in_csv:
         with pytest.raises(InputError, match="nested unit"):

@@ -67,12 +67,10 @@ def test_wrong_declaration_holds_back_the_day_whatever_its_rows(
         compute_totals(PLAN, day_directory, is_unattended=True)
 
 
-@pytest.mark.parametrize("cells", [[], [{"a": [[1.0, 1.0], [1.0]]}], [{}], [{"a": TENSOR * np.nan}]])
+@pytest.mark.parametrize("cells", [[], [None], [{}], [{"a": None}]])
 def test_right_declaration_releases_the_day_whatever_its_rows(tmp_path: Path, cells: list[Any]) -> None:
     day_directory = write_day(tmp_path, "Gradients", {"a": [2, 2]}, cells)
-    assert (
-        compute_totals(PLAN, day_directory, is_unattended=True).diagnostics.queries["q"].used_row_count == 0
-    )
+    assert compute_totals(PLAN, day_directory, is_unattended=True).payloads["q"] == bytes(32)
 
 
 def test_declared_table_without_parts_is_empty_beside_an_unread_one(tmp_path: Path) -> None:
@@ -97,10 +95,10 @@ def test_writer_refuses_what_contradicts_its_declaration(tmp_path: Path) -> None
         with pytest.raises(InputError, match="table_name 'gradient' is not in tables"):
             writer.write_table(table, table_name="gradient")
     wrong_row = {"unit": "a", "x": {"a.default": TENSOR}}
-    with pytest.raises(InputError, match=r"in every row, column 'x' has a tensor .* 'a\.default'"):
-        writer.write_rows([wrong_row] * 2, table_name="gradients")
+    with pytest.raises(InputError, match=r"row 1: column 'x' has a tensor .* 'a\.default'"):
+        writer.write_rows([valid_row := {"unit": "b", "x": {"a": TENSOR}}, wrong_row], table_name="gradients")
     assert not list(writer.directory.iterdir())
-    writer.write_rows([wrong_row, {"unit": "b", "x": {"a": TENSOR}}], table_name="gradients")
+    writer.write_rows([valid_row], table_name="gradients")
     assert compute_values(PLAN, writer.directory) == {"q": [1] * 4}
 
 

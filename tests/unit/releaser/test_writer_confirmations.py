@@ -13,8 +13,11 @@ import pyarrow as pa
 import pytest
 
 from egressgate.errors import InputError, UnavailableError
-from egressgate.privacy.plan import Query
+from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.parts import local_day
+from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_plan, compute_values
 
@@ -84,11 +87,14 @@ def test_forked_process_does_not_take_the_name_of_a_failed_write(tmp_path: Path)
     assert compute_values(COUNT_PLAN, tmp_path) == {"q": [2]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: a second outcome has the same bytes")
-def test_repetition_of_a_confirmed_write_without_a_name_counts_once(tmp_path: Path) -> None:
+def test_repeated_write_without_a_name_is_refused_among_distinct_rows(
+    tmp_path: Path,
+) -> None:
     for _ in range(2):  # As after a crash between the write and the agent's own record of it.
         write_unit(tmp_path, "a")
-    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+    files, options = find_outcome_files(tmp_path), ReadOptions(is_unattended=True, has_distinct_rows=True)
+    with pytest.raises(InputError, match="same content"):
+        compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
 
 
 def test_completion_syncs_the_directory_of_a_named_table(tmp_path: Path) -> None:

@@ -182,7 +182,7 @@ class LocalDay:
         temporary_path = self.directory / f".{uuid.uuid4().hex}.tmp"
         staged_path = temporary_path.with_name(_STAGED_PREFIX + temporary_path.name)
         try:
-            with temporary_path.open("xb") as file:
+            with temporary_path.open("x+b") as file:
                 write_content(file)
                 file.flush()
                 os.fsync(file.fileno())

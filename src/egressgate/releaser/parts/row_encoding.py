@@ -36,10 +36,12 @@ _NANOSECONDS_BY_NUMPY_TYPE = {
 }
 
 
-def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[FrameContent, bool]]:
+def encode_row_frames(
+    rows: Iterable[Mapping[str, Any]], stamp: bytes = b""
+) -> Iterator[tuple[FrameContent, bool]]:
     """Yield the frames of a row part, each with whether it is the last. Raises like `encode_row`."""
     lines: list[bytes] = []
-    body, text_size_bytes, frame_size_bytes = bytearray(), 0, part_format.FRAME_SIZE_BYTES
+    body, text_size_bytes, frame_size_bytes = bytearray(stamp), 0, part_format.FRAME_SIZE_BYTES
     for row in rows:
         cells: Any = row if type(row) is dict and is_plain_json(row) else _convert_cells(row)
         start = len(body)

@@ -8,6 +8,7 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts import part_format
 from egressgate.releaser.parts.pandas_index import METADATA_KEY, find_range_indexes
 from egressgate.releaser.parts.part_format import FrameContent
+from egressgate.releaser.parts.plan_stamp import STAMP_METADATA_KEY
 
 _LARGE_TYPES = {
     **dict.fromkeys((pa.string().id, pa.string_view().id), pa.large_string()),
@@ -15,14 +16,15 @@ _LARGE_TYPES = {
 }
 
 
-def encode_table_frames(table: pa.Table) -> Iterator[tuple[FrameContent, bool]]:
+def encode_table_frames(table: pa.Table, stamp: bytes = b"") -> Iterator[tuple[FrameContent, bool]]:
     """Yield at least one frame, each with whether it is the last."""
     for name, values in find_range_indexes((table.schema.metadata or {}).get(METADATA_KEY)).items():
         if len(values) == len(table) and normalize_label(name) not in map(
             normalize_label, table.column_names
         ):
             table = table.append_column(name, pa.array(values, pa.int64()))
-    table = table.replace_schema_metadata()  # That of pandas differs from part to part.
+    # The metadata of pandas differs from part to part.
+    table = table.replace_schema_metadata({STAMP_METADATA_KEY: stamp.hex()} if stamp else None)
     frame_row_count = max(
         1, len(table) * part_format.FRAME_SIZE_BYTES // max(1, _estimate_decoded_size(table))
     )

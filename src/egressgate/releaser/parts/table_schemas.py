@@ -2,7 +2,7 @@
 
 import itertools
 import math
-import re
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from numbers import Real
 from typing import Any
@@ -10,12 +10,11 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.privacy.plan import normalize_label
+from egressgate.privacy.plan import Plan, normalize_label
 from egressgate.releaser.sources.marker import MAIN_TABLE_KEY, TableSchema
 from egressgate.releaser.sources.table_paths import normalize_table_name
 
 _MAX_DIMENSION_COUNT = 8
-_BINARY_PATTERN = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")  # A control character, or invalid UTF-8.
 
 # The key is a table's name, or None. Mapping is invariant in its key, so `str | None` would reject `str`.
 DeclaredTables = Mapping[Any, Mapping[str, Mapping[str, Any]]]
@@ -59,31 +58,38 @@ def convert_table_schemas(tables: DeclaredTables) -> dict[str, TableSchema]:
         ) from None
 
 
+def derive_table_schemas(plan: Plan) -> dict[str, TableSchema]:
+    """Declare every table of `plan`, and each column for which all its queries have the same tensors."""
+    schemas: dict[str, TableSchema] = {get_table_key(query.table): {} for query in plan.queries}
+    columns = defaultdict(list)
+    for query in plan.queries:
+        columns[get_table_key(query.table), normalize_label(query.column or "")].append(query.tensors)
+    for (table, column), (tensors, *other_tensors) in columns.items():
+        if tensors and all(other == tensors for other in other_tensors):
+            schemas[table][column] = tensors
+    return schemas
+
+
 def refuse_unreadable_columns(
     rows: Iterable[Mapping[str, Any]], schema: TableSchema
 ) -> Iterator[Mapping[str, Any]]:
-    """Yield `rows`, and then raise InputError if one column is unreadable in every row.
+    """Yield `rows`, and then raise InputError if one undeclared column is unreadable in every row.
 
-    Beside readable cells, an unreadable one is stored, and the releaser skips only its row. As in an Arrow
-    table, a null in a declared column is neither.
+    Only the plan shows whether such a column is read. `encode_cell` checks each cell of a declared one.
     """
-    errors: dict[str, str] | None = None  # A column with only nulls so far has the empty string.
+    errors: dict[str, str] = {}
     for row in (iterator := iter(rows)):
-        previous_errors, errors = errors or dict.fromkeys([*row.keys(), *schema], ""), {}
-        for column, previous_error in previous_errors.items():
-            cell = row.get(column)
-            is_null = cell is None or (isinstance(cell, float) and math.isnan(cell))
-            if is_null and find_declared_shapes(schema, column) is not None:
-                errors[column] = previous_error
-            elif error := _find_column_error(column, cell, schema, row.keys()):
-                errors[column] = error
+        errors = {
+            column: error
+            for column in errors or row.keys()
+            if (error := _find_column_error(column, row.get(column), schema, row.keys()))
+        }
         yield row
         if not errors:
             yield from itertools.chain(iterator)  # After an error, the caller's iterator stays open.
             return
-    for column, error in (errors or {}).items():
-        if error:
-            raise _build_column_error(column, error)
+    for column, error in errors.items():
+        raise _build_column_error(column, error)
 
 
 def refuse_unreadable_cells(
@@ -104,13 +110,18 @@ def _build_column_error(column: str, error: str) -> InputError:
 
 def _find_column_error(column: str, cell: Any, schema: TableSchema, columns: Collection[str]) -> str | None:
     """A part may omit a declared column, but not have that column's tensors under another name."""
-    declared_shapes = find_declared_shapes(schema, column)
-    if (error := _find_cell_error(cell, declared_shapes)) or declared_shapes is not None or not schema:
-        return error
-    if _has_tensors(cell):
+    if find_declared_shapes(schema, column) is not None:
+        return None
+    if _is_matrix(cell):
+        return (
+            "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
+        )
+    if isinstance(cell, list) and cell and type(cell[0]) is tuple and any(map(_is_tensor_pair, cell)):
+        return 'pairs of names and tensors; use a dict, as from to_pandas(maps_as_pydicts="strict")'
+    if schema and _has_tensors(cell):
         names = {normalize_label(format_name(each)) for each in columns}
         for name, shapes in schema.items():
-            if normalize_label(name) not in names and _find_cell_error(cell, shapes) is None:
+            if normalize_label(name) not in names and _has_shapes(cell, shapes):
                 return f"the tensors that tables declares for the absent column {name!r}"
     return None
 
@@ -127,35 +138,13 @@ def _has_tensors(cell: Any) -> bool:
     return has_numbers and math.prod(_measure_shape(cell) or ()) > 1
 
 
-def _find_cell_error(cell: Any, shapes: Mapping[str, tuple[int, ...]] | None) -> str | None:
-    # A declared column holds no unit or label, so there a nested list of integers is a matrix too.
-    if _is_matrix(cell) or (shapes is not None and math.prod((_measure_shape(cell) or ())[:-1]) > 1):
-        return (
-            "a matrix or several arrays; write one flat vector, as from reshape(-1), or map names to tensors"
-        )
-    if isinstance(cell, list) and cell and type(cell[0]) is tuple and any(map(_is_tensor_pair, cell)):
-        return 'pairs of names and tensors; use a dict, as from to_pandas(maps_as_pydicts="strict")'
-    if shapes is None:
-        return None
+def _has_shapes(cell: Any, shapes: Mapping[str, tuple[int, ...]]) -> bool:
     if not isinstance(cell, Mapping):
-        is_other_size = _has_other_shape(cell, (sum(map(math.prod, shapes.values())),), is_flat=True)
-        return "a vector with another length than tables declares" if is_other_size else None
-    if names := cell.keys() - shapes.keys():
-        return f"a tensor that tables does not declare, such as {min(map(repr, names))}"
-    if other_names := [name for name, tensor in cell.items() if _has_other_shape(tensor, shapes[name])]:
-        return f"a tensor with another shape than tables declares, such as {other_names[0]!r}"
-    return None
-
-
-def _has_other_shape(tensor: Any, expected_shape: tuple[int, ...], is_flat: bool = False) -> bool:
-    """A flat Arrow list has a length as its shape. An empty array is a null."""
-    if isinstance(tensor, bytes | bytearray | memoryview):  # It is stored as text, which may be JSON.
-        return _BINARY_PATTERN.search(bytes(tensor).decode(errors="replace")) is not None
-    if (shape := _measure_shape(tensor)) is None:
-        return False
-    size = math.prod(shape)
-    is_flat = is_flat or isinstance(getattr(tensor, "shape", None), int)
-    return size > 0 and not (size == math.prod(expected_shape) if is_flat else shape == expected_shape)
+        return math.prod(_measure_shape(cell) or ()) == sum(map(math.prod, shapes.values()))
+    return all(
+        name in shapes and _measure_shape(tensor) in (None, shapes[name], (math.prod(shapes[name]),))
+        for name, tensor in cell.items()
+    )
 
 
 def _measure_shape(value: Any) -> tuple[int, ...] | None:

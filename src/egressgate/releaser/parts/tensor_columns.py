@@ -55,48 +55,30 @@ class _ArrowTensor(NamedTuple):
 
 
 def refuse_unreadable_tensors(table: pa.Table, schema: TableSchema) -> None:
-    """Raise InputError for a column that `write_rows` would refuse."""
+    """Raise InputError for an undeclared column that `write_rows` would refuse."""
 
-    def describe_cell(cell: pa.Scalar, is_declared: bool) -> object:
+    def describe_cell(cell: pa.Scalar) -> object:
         if isinstance(cell, pa.StructScalar | pa.MapScalar):
-            return {
-                name: member.as_py() if is_binary_type(member.type) else _convert_member(member)
-                for name, member in _list_members(cell)
-                if member.is_valid
-            }
-        if is_binary_type(cell.type):
-            return cell.as_py()
+            return {name: _convert_member(member) for name, member in _list_members(cell) if member.is_valid}
         tensor = _convert_tensor(cell)
         if tensor is None:
             return None
         shape = (tensor.shape,) if isinstance(tensor.shape, int) else tensor.shape
-        if len(shape) > 1 and not (is_declared or pa.types.is_floating(tensor.values.type)):
+        if len(shape) > 1 and not pa.types.is_floating(tensor.values.type):
             return None  # Nested lists of integers may be a unit.
         return SimpleNamespace(shape=shape, dtype="float", ndim=len(shape))
 
     for field, column in zip(table.schema, table.columns, strict=True):
-        is_declared = find_declared_shapes(schema, field.name) is not None
-        has_tensors = (schema or has_tensor_type(field.type)) and _has_vectors(field.type)
-        if has_tensors or (is_declared and _has_binary_values(field.type)):
-            refuse_unreadable_cells(
-                field.name,
-                (describe_cell(cell, is_declared) for cell in column if cell.is_valid),
-                schema,
-                table.column_names,
-            )
-        value_type = field.type.value_type if isinstance(field.type, pa.DictionaryType) else field.type
-        if is_declared and is_binary_type(value_type) and column.null_count < len(column):
-            raise InputError(
-                f"column {field.name!r} has the type {field.type}, which cannot be summed; "
-                "if it holds JSON, cast it to string"
-            )
+        if (schema or has_tensor_type(field.type)) and _has_vectors(field.type):
+            cells = (describe_cell(cell) for cell in column if cell.is_valid)
+            refuse_unreadable_cells(field.name, cells, schema, table.column_names)
 
 
-def write_tensor_table(table: pa.Table, schema: TableSchema, file: BinaryIO) -> None:
+def write_tensor_table(table: pa.Table, schema: TableSchema, stamp: bytes, file: BinaryIO) -> None:
     write_tensor_part(
         file,
         TABLE_PART_MAGIC,
-        lambda writer: encode_table_frames(_extract_vector_columns(table, schema, writer)),
+        lambda writer: encode_table_frames(_extract_vector_columns(table, schema, writer), stamp),
     )
 
 
@@ -108,11 +90,13 @@ def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWr
             layout := describe_column_type(field)
         ):
             writer.add_layout(layout)
-        if not has_vectors:
+        if shapes := find_declared_shapes(schema, field.name):
+            _write_declared_cells(field.name, table[index], shapes, writer)
+            table = table.set_column(index, field.name, pa.nulls(len(table)))
+        if shapes or not has_vectors:
             continue
-        shapes = find_declared_shapes(schema, field.name)
         inline_rows = [
-            None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell, shapes)) else row_index
+            None if writer.write_cell(row_index, encode_arrow_cell(field.name, cell)) else row_index
             for row_index, cell in enumerate(table[index])
         ]
         if None in inline_rows:
@@ -120,6 +104,38 @@ def _extract_vector_columns(table: pa.Table, schema: TableSchema, writer: CellWr
             column = _clear_cells(table[index], inline_rows) if has_inline_cell else pa.nulls(len(table))
             table = table.set_column(index, field.name, column)
     return table
+
+
+def _write_declared_cells(
+    column: str, cells: pa.ChunkedArray, shapes: Mapping[str, tuple[int, ...]], writer: CellWriter
+) -> None:
+    """Each cell is converted and checked as in a row."""
+    from egressgate.releaser.parts.tensor_cells import encode_cell  # It loads NumPy.
+
+    def convert_value(value: pa.Scalar, declared_shape: tuple[int, ...] | None) -> object:
+        value = value.value if isinstance(value, pa.DictionaryScalar) and value.is_valid else value
+        if value.is_valid and value.type in TEXT_TYPES:
+            return value.as_buffer().to_pybytes()  # It may be invalid UTF-8.
+        if (tensor := _convert_member(value)) is None:
+            return value.as_py() if is_binary_type(value.type) or not value.is_valid else value.type
+        array = tensor.values.to_numpy(zero_copy_only=False)
+        if declared_shape is None:  # As in any Arrow file, a whole cell of the tensor type is a vector.
+            return array if isinstance(value.type, pa.FixedShapeTensorType) else array.reshape(tensor.shape)
+        return array.reshape(declared_shape if tensor.shape == math.prod(declared_shape) else tensor.shape)
+
+    def convert_cell(row_index: int, cell: pa.Scalar) -> object:
+        if not (cell.is_valid and isinstance(cell, pa.StructScalar | pa.MapScalar)):
+            return convert_value(cell, None)
+        # A struct has a null member for each name that only other rows have.
+        members = [
+            (name, member) for name, member in _list_members(cell) if member.is_valid or name in shapes
+        ]
+        if len(tensors := dict(members)) < len(members):
+            raise InputError(f"row {row_index}: column {column!r} has two tensors with one name")
+        return {name: convert_value(member, shapes.get(name or "", ())) for name, member in tensors.items()}
+
+    for row_index, cell in enumerate(cells):
+        writer.write_cell(row_index, encode_cell(column, convert_cell(row_index, cell), shapes, row_index))
 
 
 def describe_column_type(field: pa.Field) -> CellLayout | None:
@@ -166,32 +182,17 @@ def _has_vectors(column_type: pa.DataType) -> bool:
     return is_number_type(column_type.value_type) or _has_vectors(column_type.value_type)
 
 
-def _has_binary_values(column_type: pa.DataType) -> bool:
-    if isinstance(column_type, pa.StructType):
-        return any(is_binary_type(field.type) for field in column_type)
-    return is_binary_type(column_type.item_type if isinstance(column_type, pa.MapType) else column_type)
-
-
-def encode_arrow_cell(
-    column: str, cell: pa.Scalar, shapes: Mapping[str, tuple[int, ...]] | None = None
-) -> EncodedCell | None:
-    """Return None unless `cell` is a vector or has tensors. Those of `shapes` that it lacks are zero."""
+def encode_arrow_cell(column: str, cell: pa.Scalar) -> EncodedCell | None:
+    """Return None unless `cell` is a vector or has tensors."""
     if not cell.is_valid or not isinstance(cell, pa.StructScalar | pa.MapScalar):
         if (tensor := _convert_tensor(cell)) and isinstance(cell.type, pa.FixedShapeTensorType):
             tensor = tensor._replace(shape=(tensor.value_count,))  # As in any Arrow file, it is a vector.
         return encode_tensors(column, tensor, _concatenate_tensors)
     tensors: dict[object, _ArrowTensor | None] = {}
-    omitted_names = set(shapes or ())
     for name, member in _list_members(cell):
-        omitted_names.discard(name)
         if member.is_valid:  # A struct has a null member for each name that only other rows have.
             tensors[name] = None if name in tensors else _convert_member(member)
-    for name, shape in shapes.items() if shapes and tensors else ():
-        if name not in tensors:
-            size = math.prod(shape)  # The narrowest type widens no other tensor.
-            zeros = pa.Array.from_buffers(pa.float16(), size, [None, pa.py_buffer(bytes(2 * size))])
-            tensors[name] = _ArrowTensor(zeros, shape)
-    return encode_tensors(column, tensors, _concatenate_tensors, omitted_names)
+    return encode_tensors(column, tensors, _concatenate_tensors)
 
 
 def _convert_member(member: pa.Scalar) -> _ArrowTensor | None:

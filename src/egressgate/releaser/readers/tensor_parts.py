@@ -1,5 +1,6 @@
 """Locates the vector cells of a tensor part (see tensor_format.py), without reading them."""
 
+import math
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 
@@ -8,12 +9,18 @@ import pyarrow as pa
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.parts.tensor_columns import encode_arrow_cell
-from egressgate.releaser.parts.tensor_format import CellLayout, TensorIndex
+from egressgate.releaser.parts.tensor_format import ITEM_SIZES_BYTES, CellLayout, EncodedCell, TensorIndex
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import StoredCells
 from egressgate.releaser.sums.layout import Layout, ValueColumn
-from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, VectorCell
+from egressgate.releaser.sums.vectors import (
+    EncodedVector,
+    LoadedVector,
+    StoredVector,
+    VectorCell,
+    load_vectors,
+)
 
 _ELEMENT_TYPES = {"float16": "e", "bfloat16": "E", "float32": "f", "float64": "d"}  # As in native/clip.h.
 
@@ -23,10 +30,11 @@ class CellLocator:
 
     def __init__(self, file: OutcomeFile, index: TensorIndex, layout: Layout) -> None:
         self._file, self._cell_layouts, self._records = file, index.layouts, sorted(index.records)
+        self._struct_columns = {each.column for each in index.layouts if each.is_schema and each.tensors}
         # For each cell layout, the columns that it belongs to, and why they cannot use such a cell.
         self._columns = [
             [
-                (column_index, _find_mismatch(cell_layout, column))
+                (column_index, column, _find_mismatch(cell_layout, column))
                 for column_index, column in enumerate(layout.value_columns)
                 if column.max_length and column.name == normalize_label(cell_layout.column)
             ]
@@ -64,8 +72,11 @@ class CellLocator:
                 _ELEMENT_TYPES[cell_layout.dtype],
             )
             vector = StoredVector(cell_layout.value_count, element_type, self._file, byte_range, checksum)
-            for column_index, mismatch in self._columns[layout_index]:
-                cells.setdefault(column_index, {})[batch_indexes[row_index]] = mismatch or vector
+            for column_index, column, mismatch in self._columns[layout_index]:
+                cell: VectorCell = mismatch or vector
+                if mismatch and cell_layout.column in self._struct_columns:
+                    cell = _fill_null_members(vector, cell_layout, column) or mismatch
+                cells.setdefault(column_index, {})[batch_indexes[row_index]] = cell
         return cells
 
 
@@ -83,11 +94,47 @@ def convert_tensor_cells(
             return RowStatus.NULL_VALUE
         if (vector := encode_arrow_cell(column.name, cell)) is None:
             return _get_shape_mismatch(column)
-        return _find_mismatch(vector.layout, column) or LoadedVector(
-            vector.layout.value_count, _ELEMENT_TYPES[vector.layout.dtype], vector.data
-        )
+        loaded_cell = load_encoded_cell(vector, column)
+        if isinstance(loaded_cell, RowStatus) and isinstance(cell, pa.StructScalar):
+            return _fill_null_members(_view_cell(vector), vector.layout, column) or loaded_cell
+        return loaded_cell
 
     return {row: stored_cells.get(row) or convert_cell(cells[row]) for row in range(len(cells))}
+
+
+def load_encoded_cell(cell: EncodedCell, column: ValueColumn) -> VectorCell:
+    return _find_mismatch(cell.layout, column) or _view_cell(cell)
+
+
+def _view_cell(cell: EncodedCell) -> LoadedVector:
+    return LoadedVector(cell.layout.value_count, _ELEMENT_TYPES[cell.layout.dtype], cell.data)
+
+
+def _fill_null_members(
+    vector: LoadedVector | StoredVector, cell_layout: CellLayout, column: ValueColumn
+) -> EncodedVector | None:
+    """Return a struct's cell with zeros for the query's tensors that it lacks, unless another one differs."""
+    query, cell_shapes = column.tensor_query, dict(cell_layout.tensors or ())
+    shapes = (query and query.tensors) or {}
+    if query is None or not cell_shapes:
+        return None
+    for name, shape in cell_shapes.items():
+        if name not in shapes or shape not in (shapes[name], math.prod(shapes[name])):
+            return None
+
+    def decode_data() -> memoryview:
+        item_size_bytes, offset = ITEM_SIZES_BYTES[cell_layout.dtype], 0
+        output = memoryview(bytearray(query.size * item_size_bytes))
+        for loaded_vector in load_vectors([vector]):
+            for name, _, start, end in query.tensor_ranges:
+                if name in cell_shapes:
+                    size_bytes = (end - start) * item_size_bytes
+                    values = loaded_vector.data.cast("B")[offset : offset + size_bytes]
+                    output[start * item_size_bytes : end * item_size_bytes] = values
+                    offset += size_bytes
+        return output
+
+    return EncodedVector(query.size, vector.element_type, decode_data)
 
 
 def _find_mismatch(cell_layout: CellLayout, column: ValueColumn) -> RowStatus | None:

@@ -31,6 +31,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, MIN_MEMORY_LIMIT_MIB, ReadOptions
 from egressgate.releaser.register import is_current_entry, list_register_entries
 from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.sending.catch_up import displaces_own_day
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
 from egressgate.releaser.sending.estimates import estimate_charges
 from egressgate.releaser.sending.manual_days import ManualAttempt
@@ -48,7 +49,6 @@ from egressgate.releaser.sources.day_directories import DayDirectories, DayVersi
 from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
-from egressgate.releaser.sources.schema_checks import refuse_inferred_sizes
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sources.table_paths import find_table_name
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -434,11 +434,18 @@ class Scheduler:
             reason = next(iter(reasons.values()), "the owner has not set both a budget and a plan")
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
+        names = [query.name for query in queries if query.name not in reasons]
+        if displaces_own_day(ledger, window, names, time_seconds, self._send_offset_seconds):
+            logger.warning(
+                "window %s waits: it belongs to an earlier period, and this period's own days need the "
+                "budget; `egressgate release` can still send it, at the cost of this period's last day",
+                window,
+            )
+            return "waiting"
         started_days.put_nowait((ledger.plan, window))
         day = await self._read_day(client, window, ledger.plan, marker, held_days)
-        for query in queries:
-            if query.name not in reasons:
-                ledger.charge_admission(window, query.name, time_seconds)
+        for name in names:
+            ledger.charge_admission(window, name, time_seconds)
         return day
 
     def _fits_next_period(self, ledger: SiteLedger, queries: list[Query], window: datetime.date) -> bool:
@@ -446,9 +453,13 @@ class Scheduler:
         if ledger.period is None:
             return False
         time_seconds = self._find_send_time(ledger.period.end)
-        return window in self._list_windows(time_seconds, self._config.catch_up_days) and all(
-            estimate.status != "refused"
-            for estimate in estimate_charges(ledger.advance_time(time_seconds), queries, window, time_seconds)
+        ledger, names = ledger.advance_time(time_seconds), [query.name for query in queries]
+        return (
+            window in self._list_windows(time_seconds, self._config.catch_up_days)
+            and all(
+                each.status != "refused" for each in estimate_charges(ledger, queries, window, time_seconds)
+            )
+            and not displaces_own_day(ledger, window, names, time_seconds, self._send_offset_seconds)
         )
 
     async def _read_day(
@@ -473,9 +484,9 @@ class Scheduler:
                 "set base_version in the day's own marker"
             )
         queries = decode_plan(due_plan).queries
-        refuse_exported_files(files, queries, self._read_options, self._config)
-        if self._config.ambiguous_rows is None:
-            await asyncio.to_thread(refuse_inferred_sizes, files, queries)
+        await asyncio.to_thread(
+            refuse_exported_files, files, decode_plan(encoded_plan), queries, self._read_options, self._config
+        )
         limit_mib = max(
             MIN_MEMORY_LIMIT_MIB, self._read_options.memory_limit_mib - _count_held_mib(held_days)
         )

@@ -45,6 +45,7 @@ def find_copies(
     byte_keys: Mapping[OutcomeFile, Hashable],
     line_keys: Mapping[OutcomeFile, Hashable],
     column_names: Collection[str],
+    has_distinct_rows: bool = False,
 ) -> Iterator[Anomaly]:
     """Yield an Anomaly for each group of files that have the same bytes or lines.
 
@@ -56,7 +57,8 @@ def find_copies(
     def get_key(file: OutcomeFile) -> Hashable:
         name, row_count = posixpath.basename(file.path), row_counts[file]
         is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
-        return row_count, _select_partitions(file, column_names), name if is_own_part else None
+        may_coincide = is_own_part and not has_distinct_rows
+        return row_count, _select_partitions(file, column_names), name if may_coincide else None
 
     def group_candidates(keys: Mapping[OutcomeFile, Hashable]) -> list[list[OutcomeFile]]:
         return _group_files(_group_files([list(keys)], lambda file: (file.size_bytes, keys[file])), get_key)

@@ -10,7 +10,15 @@ import pyarrow.parquet as pq
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query, normalize_label
+from egressgate.releaser.parts.arrow_types import is_number_type
 from egressgate.releaser.parts.part_format import HEADER, is_tensor_part
+from egressgate.releaser.parts.plan_stamp import (
+    STAMP_HEADER,
+    STAMP_METADATA_KEY,
+    compute_query_digest,
+    decode_stamp,
+    get_stamp_size,
+)
 from egressgate.releaser.parts.tensor_columns import describe_column_type
 from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
 from egressgate.releaser.sources.concurrency import map_requests
@@ -42,9 +50,11 @@ def check_table_schemas(
     """
     for query in queries:
         if query.table is not None:
-            _check_table_name(files, plan, query, is_unattended)
-        if not _compare_declarations(files, plan, query) and query.tensors and is_unattended:
-            _check_undeclared_table(files, plan, query)
+            _check_table_name(files, query)
+        if not _compare_declarations(files, plan, query) and query.tensors:
+            table_files = [file for file in files if file.table == query.table]
+            is_local = all(file.is_local for file in table_files)
+            map_requests(partial(_check_file_schema, plan, query, is_unattended), table_files, is_local)
 
 
 def check_vector_types(
@@ -76,26 +86,28 @@ def check_vector_types(
                 raise error
 
 
-def refuse_inferred_sizes(files: FileListing, queries: Collection[Query]) -> None:
-    """Raise InputError if only the types of a writer's parts state a vector's size, even the correct one.
+def is_checked_part(file: OutcomeFile, plan: Plan, queries: Collection[Query]) -> bool:
+    """Return whether `file` is a part with a name, whose writer checked its rows against `queries`."""
+    digests = {compute_query_digest(plan.privacy_unit, query) for query in queries}
+    with convert_file_errors(file.path):
+        stamp = _read_stamp(file) if file.format in ("egrows", "egtable") else b""
+    return bool(stamp) and digests <= decode_stamp(stamp)
 
-    Polars infers that size from cells, so only `ambiguous_rows` can say whether a wrong one holds a day back.
-    """
 
-    def has_fixed_size(query: Query, file: OutcomeFile) -> bool:
-        layouts = _select_layouts(_read_column_types(file), query) if file.format == "egtable" else ()
-        return any(layout.value_count for layout in layouts)
+def has_summable_types(file: OutcomeFile, queries: Collection[Query]) -> bool:
+    """Return whether the schema of `file` rules out text and a wrong length in each sum of `queries`."""
 
-    for query in queries:
-        if query.kind != "vector_sum" or query.where or _is_declared_column(files, query):
-            continue
-        table_files = [file for file in files if file.table == query.table]
-        if table_files and all(has_fixed_size(query, file) for file in table_files):
-            raise InputError(
-                f"{table_files[0].path}: column {query.column!r} is a list of a fixed size, which may be "
-                'inferred from one cell; set ambiguous_rows in [schedule] to "never" if the agent validates '
-                'each cell, or to "skip" if a real outcome can have another length'
-            )
+    def is_summable(query: Query, data_type: pa.DataType) -> bool:
+        if isinstance(data_type, pa.FixedSizeListType):
+            return is_number_type(data_type.value_type)  # `check_vector_types` compares its size.
+        return query.size == 1 and is_number_type(data_type)
+
+    types = {normalize_label(field.name): field.type for field in _read_fields(file)}
+    return all(
+        is_summable(query, types[_get_column(query)])
+        for query in queries
+        if query.kind in ("sum", "vector_sum") and _get_column(query) in types
+    )
 
 
 def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
@@ -113,31 +125,15 @@ def list_omitted_tensors(files: FileListing, query: Query) -> list[str]:
     return sorted(names or ())
 
 
-def _check_table_name(files: FileListing, plan: Plan, query: Query, is_unattended: bool) -> None:
-    """A marker's own `tables` names every table. Without it, so does a writer of a table that no query reads.
-
-    That name may be misspelled. An unattended pass takes neither the files of `query` nor another writer's
-    declaration as evidence that it is not, because both exist only if they have a row.
-    """
-    tables_by_path = dict(files.producer_tables)
-    has_table = is_declared_table(files, query.table) or any(file.table == query.table for file in files)
-    if not tables_by_path and (is_unattended or not has_table):
-        known_tables = {MAIN_TABLE_KEY, *(each.table for each in plan.queries)}
-        for path, schemas in files.table_schemas.items():
-            if schemas.keys() - known_tables:
-                tables_by_path[path] = set(schemas)
-    for path, tables in tables_by_path.items():
+def _check_table_name(files: FileListing, query: Query) -> None:
+    """Only a marker's own `tables` names every table. A writer's declaration exists only if it has a row."""
+    for path, tables in files.producer_tables.items():
         if query.table not in tables:
             raise InputError(
                 f"{path}: query {query.name!r} reads the table {query.table!r}, but the producer declares "
                 f"only {sorted(tables - {MAIN_TABLE_KEY})}; if the name is right, add it to `tables`, remove "
                 f"_SUCCESS and call mark_complete, and otherwise {_REMEDY}"
             )
-
-
-def _is_declared_column(files: FileListing, query: Query) -> bool:
-    schemas = (each.get(query.table or MAIN_TABLE_KEY, {}) for each in files.table_schemas.values())
-    return any(normalize_label(column) == _get_column(query) for schema in schemas for column in schema)
 
 
 def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
@@ -161,17 +157,13 @@ def _compare_declarations(files: FileListing, plan: Plan, query: Query) -> bool:
     return False
 
 
-def _check_undeclared_table(files: FileListing, plan: Plan, query: Query) -> None:
-    """The schema of each Parquet or Arrow file serves as the declaration."""
-    table_files = [file for file in files if file.table == query.table]
-    may_be_misspelled = query.table and not table_files and not is_declared_table(files, query.table)
-    if may_be_misspelled and (tables := list_unknown_tables(files, plan)):
-        raise _build_declaration_error(f"the day has only tables that no query reads, {tables}", query)
-    is_local = all(file.is_local for file in table_files)
-    map_requests(partial(_check_file_schema, query), table_files, is_local)
+def _check_file_schema(plan: Plan, query: Query, is_unattended: bool, file: OutcomeFile) -> None:
+    """The schema of a Parquet or Arrow file serves as the declaration.
 
-
-def _check_file_schema(query: Query, file: OutcomeFile) -> None:
+    A struct's null members are zero, so every pass requires its type to have all tensors of `query`.
+    """
+    if is_checked_part(file, plan, [query]) if is_unattended else file.format != "egtable":
+        return
     if file.format not in _TYPED_FORMATS:
         raise _build_declaration_error(f"{file.path}: the file has no schema", query)
     for layout in _select_layouts(_read_column_types(file), query):
@@ -179,9 +171,9 @@ def _check_file_schema(query: Query, file: OutcomeFile) -> None:
             # A struct may have further members that are null. A list without a fixed size has the length 0.
             shapes = dict(layout.tensors)
             for name, shape in (query.tensors or {}).items():
-                if shapes.get(name) not in (shape, math.prod(shape), 0):
+                if name not in shapes or (is_unattended and shapes[name] not in (shape, math.prod(shape), 0)):
                     raise _build_shape_error(file.path, query, layout.column, name, shapes)
-        elif not layout.value_count:
+        elif not layout.value_count and is_unattended:
             raise _build_declaration_error(f"{file.path}: the type of a map has no tensor names", query)
 
 
@@ -219,20 +211,44 @@ def _read_part_layouts(file: OutcomeFile) -> list[CellLayout] | None:
 
 
 def _read_schema_layouts(file: OutcomeFile) -> list[CellLayout]:
-    with convert_file_errors(file.path):
-        source = pa.PythonFile(RangeFile(file.size_bytes, partial(file.store.read_file, file.entry)), "r")
-        return list(filter(None, map(describe_column_type, _read_fields(file, source, _read_head(file)))))
+    return list(filter(None, map(describe_column_type, _read_fields(file))))
+
+
+def _read_stamp(file: OutcomeFile) -> bytes:
+    """A damaged part has none, or the readers report it."""
+
+    def read_range(start: int, size_bytes: int) -> bytes:
+        end = min(start + size_bytes, file.size_bytes)
+        return bytes(file.store.read_file(file.entry, start, end)) if start < end else b""
+
+    offset, head = 0, _read_head(file)
+    if is_tensor_part(head):
+        index = read_tensor_index(partial(file.store.read_file, file.entry), file.size_bytes)
+        head = read_range(offset := index.column_range.start, HEADER.size)
+    if len(head) < HEADER.size:
+        return b""
+    *_, metadata_size_bytes, _ = HEADER.unpack(head)
+    offset += HEADER.size
+    if file.format == "egrows":
+        offset += metadata_size_bytes + -metadata_size_bytes % 8
+        return read_range(offset, get_stamp_size(read_range(offset, STAMP_HEADER.size)))
+    with suppress(pa.ArrowException, ValueError, EOFError):
+        schema = pa.ipc.open_stream(read_range(offset, metadata_size_bytes)).schema
+        return bytes.fromhex((schema.metadata or {}).get(STAMP_METADATA_KEY, b"").decode())
+    return b""
 
 
 def _read_head(file: OutcomeFile) -> bytes:
     return bytes(file.store.read_file(file.entry, 0, HEADER.size)) if file.size_bytes else b""
 
 
-def _read_fields(file: OutcomeFile, source: pa.NativeFile, head: bytes) -> list[pa.Field]:
-    with suppress(pa.ArrowException, ValueError):  # The readers accept more files, and report the others.
+def _read_fields(file: OutcomeFile) -> list[pa.Field]:
+    # The readers accept more files, and report the others.
+    with convert_file_errors(file.path), suppress(pa.ArrowException, ValueError):
+        source = pa.PythonFile(RangeFile(file.size_bytes, partial(file.store.read_file, file.entry)), "r")
         if file.format == "parquet":
             return list(pq.read_schema(source))
-        if head.startswith(b"ARROW1"):
+        if _read_head(file).startswith(b"ARROW1"):
             return list(pa.ipc.open_file(source).schema)
         source.seek(0 if file.format == "arrow" else HEADER.size)
         return list(pa.ipc.open_stream(source).schema)
