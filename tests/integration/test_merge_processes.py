@@ -25,9 +25,9 @@ from egressgate.aggregator import (
     release_reader,
     run_operation,
 )
-from egressgate.aggregator.session import run_event_loop
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.errors import InputError, UnavailableError, VerificationError
+from egressgate.node.event_loop import run_event_loop
 
 
 def test_reader_processes_give_the_same_version(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -12,6 +12,7 @@ from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError, VerificationError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.storage.files import resolve_output_path
 from egressgate.transport.awaited_servers import OperationTimeoutError, limit_operation
@@ -50,7 +51,7 @@ def close_site(
             raise
 
     try:
-        return asyncio.run(export_before_deadline())
+        return run_event_loop(export_before_deadline())
     except OSError as error:
         raise UnavailableError(
             f"{site} is closed, but {bundle_file} was not written: {error}; run this again for the bundle"

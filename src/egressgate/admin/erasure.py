@@ -16,6 +16,7 @@ from egressgate.audit.checks.erasures import verify_statement
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import Erase
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.owner.withdrawal import limit_selection
 from egressgate.tlog.keys import parse_verifier_key
@@ -42,7 +43,7 @@ def complete_erasure(
             return await wait_for_statement(client, chain, selection, deadline - time.monotonic())
 
     try:
-        return acknowledgement, asyncio.run(fetch_statement())
+        return acknowledgement, run_event_loop(fetch_statement())
     except EgressGateError as error:
         raise UnavailableError(
             f"the erasure is entry {acknowledgement.index}, and no later merge can use its releases, but the "

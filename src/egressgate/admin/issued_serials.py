@@ -7,6 +7,7 @@ import random
 
 from egressgate.admin.node_status import call_node
 from egressgate.errors import EgressGateError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.node.highest_serial import MAX_REPORTED_SERIAL, READ_HIGHEST_SERIAL, HighestSerialRequest
 from egressgate.provision.layout import NodeLayout
 from egressgate.provision.organisation import Organisation
@@ -39,7 +40,7 @@ def fetch_highest_serial(organisation: Organisation, node: NodeLayout) -> int:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
                 await asyncio.gather(*calls, *map(ask_node, urls))
 
-    asyncio.run(ask_nodes())
+    run_event_loop(ask_nodes())
     if not serials:
         logger.warning("no node has reported a serial, so that of %s follows this machine's clock", node.name)
     return max(serials, default=0)

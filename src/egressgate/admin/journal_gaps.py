@@ -1,10 +1,9 @@
 """The owner's acknowledgement of gaps in the send journals."""
 
-import asyncio
-
 from egressgate.audit import AuditorConfig, open_auditor
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import MAX_REASON_LENGTH
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.signer import Signer
 from egressgate.transport.awaited_servers import limit_operation
 
@@ -32,4 +31,4 @@ def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout
                 auditor.acknowledge_gaps(reason.strip(), signer.sign_statements)
             return details
 
-    return asyncio.run(audit_and_sign())
+    return run_event_loop(audit_and_sign())

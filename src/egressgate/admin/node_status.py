@@ -1,6 +1,5 @@
 """Requests to one running node of the caller's own organisation: its version, and its checks."""
 
-import asyncio
 import functools
 from pathlib import Path
 
@@ -10,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, StopVerdict
 from egressgate.errors import InputError, UnavailableError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
@@ -58,7 +58,7 @@ def call_own_node(
         if identity is None or (identity.role, identity.name) != (expected.role, expected.name):
             raise InputError(f"the server at {url} is not {config.name}; run the command on its machine")
 
-    return asyncio.run(
+    return run_event_loop(
         call_node(config.tls, url, Call(endpoint, Empty(), None), timeout_seconds, check_server)
     )
 

@@ -1,6 +1,5 @@
 """Audits that an owner's command runs, with the auditor whose settings are beside the owner's."""
 
-import asyncio
 import tempfile
 from contextlib import closing
 from pathlib import Path
@@ -20,6 +19,7 @@ from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.forfeit import list_lost_periods
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import Owner
 from egressgate.owner.evidence import AuditedCopy, AuditedLog
@@ -123,7 +123,7 @@ def _audit_history(config: AuditorConfig, timeout_seconds: float) -> tuple[Audit
         ):
             return await auditor.run_audit(), auditor.records.site
 
-    return asyncio.run(run_audit())
+    return run_event_loop(run_audit())
 
 
 def _compute_uncounted_rho(

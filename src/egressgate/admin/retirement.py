@@ -4,7 +4,6 @@ Two witnesses with one key could cosign both branches of a fork, and two copies 
 (journal/public-url-and-moves.md).
 """
 
-import asyncio
 from pathlib import Path
 
 import msgspec
@@ -12,6 +11,7 @@ import msgspec
 from egressgate.admin.doctor_checks import check_peer_port
 from egressgate.errors import InputError, RefusedError
 from egressgate.node.disk import MARKER_FILE_NAME, lock_directory
+from egressgate.node.event_loop import run_event_loop
 from egressgate.provision.layout import NodeLayout
 from egressgate.storage.files import sync_directory
 from egressgate.transport.config import TlsConfig
@@ -47,7 +47,7 @@ def check_retirement(node: NodeLayout, tls: TlsConfig, retirement_code: str | No
     """Raise `RefusedError` if the old copy of `node` may run. Without a code, its disk must be destroyed."""
     address = node.address.format_socket(0)
     if retirement_code is None:
-        if asyncio.run(check_peer_port(address)).status == "ok":
+        if run_event_loop(check_peer_port(address)).status == "ok":
             raise RefusedError(
                 f"{address} accepts connections, so {node.name} may be running; stop it, and run "
                 "`egressgate node retire` on its machine"

@@ -5,7 +5,6 @@ signs the roster and the log commits it; then the replaced keys are deleted. `ad
 decides whether a call continues an unfinished change.
 """
 
-import asyncio
 import contextlib
 import dataclasses
 import functools
@@ -61,6 +60,7 @@ from egressgate.ledger.revocation import (
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.site_removal import map_removals
+from egressgate.node.event_loop import run_event_loop
 from egressgate.node.revocations import Revocations
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import LogClient, Owner
@@ -343,7 +343,7 @@ class RosterEditor:
         path, mismatches = self._config_file, []
         with contextlib.suppress(InputError):  # The auditor's files may exist only on another machine.
             config = load_config(path, OperatorConfig) if self._is_model_log else load_auditor_config(path)
-            mismatches = asyncio.run(find_key_mismatches(config.outbound, witnesses))
+            mismatches = run_event_loop(find_key_mismatches(config.outbound, witnesses))
         if mismatches:
             raise InputError(f"no witness was changed: {'; '.join(mismatches)}")
 
@@ -391,9 +391,9 @@ class RosterEditor:
                 write_json_file(self._pending_file, replace(pending, is_submitted=False))
                 witnessed = verify_chain(self.read_archived_chain().notes[: pending.roster.epoch + 1])
                 if request.description == "revoke-certificate operator":
-                    asyncio.run(confirm_vendor_roster(self._config_file, witnessed, deadline))
+                    run_event_loop(confirm_vendor_roster(self._config_file, witnessed, deadline))
                 elif is_revocation and not self._is_model_log:  # Its mirror precedes its witnesses.
-                    asyncio.run(confirm_revocation(self._config_file, witnessed, deadline))
+                    run_event_loop(confirm_revocation(self._config_file, witnessed, deadline))
                 check_result()
             except UnavailableError as error:
                 if request.creates_keys:

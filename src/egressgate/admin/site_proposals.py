@@ -45,6 +45,7 @@ from egressgate.ledger.service_proposal import (
     verify_service_proposal,
 )
 from egressgate.ledger.vendor_trust import list_authorities, list_vendor_keys
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
 from egressgate.provision.layout import SiteLayout
@@ -216,7 +217,7 @@ def _call_vendor(config: AuditorConfig, operation: Callable[[Peers], Awaitable[R
                 Peers(http, http, load_signing_key(config.key_file), random.SystemRandom())
             )
 
-    return asyncio.run(run_operation())
+    return run_event_loop(run_operation())
 
 
 async def _probe_targets(

@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.storage.files import open_output_file, read_bounded_file
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import PooledHttpClient, create_outbound_client
@@ -46,5 +47,5 @@ def probe_edit(
         if outbound.ca_file is not None:
             file.write(edit_pem(read_bounded_file(outbound.ca_file, "certificate")))
             outbound = replace(outbound, ca_file=Path(file.name))
-        asyncio.run(probe_urls(outbound))
+        run_event_loop(probe_urls(outbound))
     return dict(sorted(errors.items()))

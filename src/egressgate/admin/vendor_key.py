@@ -21,6 +21,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 from egressgate.ledger.vendor_trust import encode_value, list_vendor_keys
+from egressgate.node.event_loop import run_event_loop
 from egressgate.node.revocations import compute_enrolment_digest
 from egressgate.owner.signer import SignatureNeededError, create_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey
@@ -77,7 +78,7 @@ def rotate_vendor_key(
                 editor.add_annotations(encode_value("vendor-key", key.encode()), description)
         # 3. A node confirms that roster only once it has the file.
         deadline = time.monotonic() + timeout_seconds
-        asyncio.run(
+        run_event_loop(
             confirm_vendor_roster(config_file, editor.read_archived_chain(), deadline, asks_witnesses=True)
         )
     except SignatureNeededError as error:

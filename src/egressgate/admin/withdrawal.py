@@ -1,6 +1,5 @@
 """A whole withdrawal, and what it matched. Only an audit can prove which releases a version has merged."""
 
-import asyncio
 import functools
 import time
 from pathlib import Path
@@ -15,6 +14,7 @@ from egressgate.audit.reports.report import ReleaseRow
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.owner.withdrawal import limit_selection
 from egressgate.transport.group_client import GroupClient
@@ -45,7 +45,7 @@ def complete_withdrawal(
             await call_with_chain(call, REGISTER_WITHDRAWAL, proof, 0, stores_links=False)
 
     try:
-        asyncio.run(send_registration())
+        run_event_loop(send_registration())
     except EgressGateError as error:
         last_window = limit_selection(selection, acknowledgement).last_window
         raise UnavailableError(

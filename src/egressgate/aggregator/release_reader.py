@@ -21,10 +21,11 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
-from egressgate.aggregator.session import Session, open_session, run_event_loop
+from egressgate.aggregator.session import Session, open_session
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.lineage.release_table import ReleaseStore, RowGroups
 from egressgate.lineage.spool import Spool
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import Plan
 from egressgate.transport.error_body import decode_error, encode_error
 from egressgate.transport.timing import STRAGGLER_SECONDS

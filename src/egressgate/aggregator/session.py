@@ -1,6 +1,5 @@
 """What every operator action needs: the vendor's addresses and keys, a client, and a timeout."""
 
-import asyncio
 import contextlib
 import functools
 import random
@@ -18,6 +17,7 @@ from egressgate.authorization.replica_serials import ReplicaSerials, get_serials
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.node.event_loop import run_event_loop
 from egressgate.transport.awaited_servers import limit_operation
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
@@ -133,14 +133,3 @@ def run_operation(
             return await operation(session)
 
     return run_event_loop(run_in_session())
-
-
-def run_event_loop(operation: Awaitable[Result]) -> Result:
-    """Like `asyncio.run`, which in Python 3.11 formats its task's result: over 1 s for a reader's tables."""
-    results: list[Result] = []
-
-    async def store_result() -> None:
-        results.append(await operation)
-
-    asyncio.run(store_result())
-    return results[0]

@@ -1,6 +1,5 @@
 """`egressgate audit`: verify a site's log against everyone who holds a view of it."""
 
-import asyncio
 import re
 from pathlib import Path
 from typing import Annotated
@@ -31,6 +30,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.payload import convert_to_safetensors
 from egressgate.transport.config import load_config
 
@@ -127,7 +127,7 @@ def audit_site(
                     auditor.export_bundle(bundle_file)
             return report
 
-    report = asyncio.run(run_audit())
+    report = run_event_loop(run_audit())
     if events_file != STANDARD_OUTPUT:
         output.print_report(report)
     raise typer.Exit(report.exit_code)
@@ -188,7 +188,7 @@ def show_release(
                     raise
                 return report, None  # The verdict explains why the release may be missing.
 
-    report, detail = asyncio.run(find_release())
+    report, detail = run_event_loop(find_release())
     result = {name: getattr(report, name) for name in ("ok", "verdict", "state", "violations", "warnings")}
     text = format_verdict(report)
     if detail is not None:

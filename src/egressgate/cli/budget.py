@@ -1,7 +1,5 @@
 """`egressgate budget`: the privacy budget, derived from the verified log."""
 
-import asyncio
-
 import msgspec
 import typer
 
@@ -9,6 +7,7 @@ from egressgate.audit.reports.report import AuditReport
 from egressgate.cli.audit_text import format_budget
 from egressgate.cli.audit_timeout import AuditTimeoutOption, open_limited_auditor, run_limited_audit
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
+from egressgate.node.event_loop import run_event_loop
 
 app = create_app()
 
@@ -37,7 +36,7 @@ def show_budget(
         async with open_limited_auditor(config, timeout_seconds) as auditor:
             return await run_limited_audit(auditor, timeout_seconds)
 
-    report = asyncio.run(run_audit())
+    report = run_event_loop(run_audit())
     result = {name: getattr(report, name) for name in _REPORT_FIELDS}
     for current in (*report.periods[-1:], report.budget):
         result |= msgspec.structs.asdict(current) if current is not None else {}

@@ -1,6 +1,5 @@
 """`egressgate demo`."""
 
-import asyncio
 import contextlib
 import shutil
 import signal
@@ -27,6 +26,7 @@ from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.cluster.topology import TOPOLOGY_FILE_NAME
 from egressgate.errors import InputError
+from egressgate.node.event_loop import run_event_loop
 
 MAX_SITE_COUNT = 340
 
@@ -57,7 +57,7 @@ def run_demo(
             f"{len(cluster.nodes)} processes are ready. "
             f"Each site may spend epsilon {scenario.EPSILON} this quarter, in {scenario.RUN_COUNT} runs."
         )
-        result = asyncio.run(scenario.run_tour(cluster, print_progress))
+        result = run_event_loop(scenario.run_tour(cluster, print_progress))
     rows = zip(result.accuracy, result.accuracy_without_noise, strict=True)
     sections = [
         f"\nThe audit of {result.audit.site}, from public keys alone:",

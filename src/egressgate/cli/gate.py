@@ -1,6 +1,5 @@
 """`egressgate gate`."""
 
-import asyncio
 import contextlib
 import functools
 import logging
@@ -22,6 +21,7 @@ from egressgate.cli.common import (
 )
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.owner.lost_withdrawals import fetch_registered_withdrawals
 from egressgate.owner.merged_entries import find_lost_merged_tree
@@ -107,7 +107,7 @@ def recover_gate(
     if not (skips_model_log or recovery.unfinished_reason):
         try:
             deadline = time.monotonic() + timeout_seconds
-            asyncio.run(confirm_recovered_revocations(config, owner.archive.read_chain(), deadline))
+            run_event_loop(confirm_recovered_revocations(config, owner.archive.read_chain(), deadline))
         except UnavailableError as error:
             recovery = replace(recovery, unfinished_reason=str(error))
     stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."

@@ -1,6 +1,5 @@
 """`egressgate model pull`: download a model, only with a proof from the witnessed model log."""
 
-import asyncio
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +16,7 @@ from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration, ope
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
 from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.lineage.manifest import Manifest, find_reverting_version
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import Plan
 from egressgate.transport.config import load_config
 
@@ -45,7 +45,7 @@ def pull_model(
     plan = read_query_plan(query_name, plan_file)
     is_operator = load_config(config, AuditorOrOperatorConfig).registry_directory is not None
     pull = _pull_as_operator if is_operator else _pull_as_auditor
-    manifest, model, manifests = asyncio.run(pull(config, version, query_name, plan, timeout_seconds))
+    manifest, model, manifests = run_event_loop(pull(config, version, query_name, plan, timeout_seconds))
     reverted_by = find_reverting_version(manifests, manifest.version)
     if reverted_by is not None:
         print_progress(

@@ -1,6 +1,5 @@
 """`egressgate release`."""
 
-import asyncio
 import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -21,6 +20,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.window_option import parse_window
 from egressgate.errors import RefusedError, UnavailableError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.releaser.process import prepare_process
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics
@@ -100,7 +100,7 @@ def release_outcomes(
                     _print_unsubmitted(client.config.site, window_date, names, error)
                 raise
 
-    report = asyncio.run(run_release())
+    report = run_event_loop(run_release())
     text = _format_dry_run(report) if isinstance(report, DryRunReport) else _format_releases(report)
     print_result(report, text, is_json)
     for warning in report.warnings:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from egressgate.cluster.topology import Node
+from egressgate.node.event_loop import run_event_loop
 from egressgate.transport.config import parse_address
 
 PROBE_TIMEOUT_SECONDS = 2.0
@@ -11,7 +12,7 @@ MAX_CONCURRENT_PROBES = 128  # Well below the usual limit of 1,024 open files.
 
 
 def find_listening_nodes(nodes: Sequence[Node]) -> set[str]:
-    return set(asyncio.run(_fetch_pages(nodes, "/healthz")))
+    return set(run_event_loop(_fetch_pages(nodes, "/healthz")))
 
 
 def find_members_with_leader(nodes: Sequence[Node]) -> set[str]:
@@ -21,7 +22,7 @@ def find_members_with_leader(nodes: Sequence[Node]) -> set[str]:
 
 
 def find_ready_nodes(nodes: Sequence[Node]) -> set[str]:
-    return set(asyncio.run(_fetch_pages(nodes, "/readyz")))
+    return set(run_event_loop(_fetch_pages(nodes, "/readyz")))
 
 
 def find_leaders(nodes: Sequence[Node]) -> set[str]:
@@ -33,7 +34,7 @@ def find_halted_nodes(nodes: Sequence[Node]) -> set[str]:
 
 
 def _find_replicas_with_flag(nodes: Sequence[Node], metric: bytes) -> set[str]:
-    pages = asyncio.run(_fetch_pages([node for node in nodes if node.group is not None], "/metrics"))
+    pages = run_event_loop(_fetch_pages([node for node in nodes if node.group is not None], "/metrics"))
     return {name for name, page in pages.items() if b"\negressgate_%b 1" % metric in page}
 
 

@@ -31,6 +31,7 @@ from egressgate.errors import (
 from egressgate.ledger.chain import RosterChain, RosterNotes, Trust
 from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.archive import Archive
 from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.config import OwnerConfig
@@ -137,7 +138,7 @@ class LogClient:
 
         lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))
         with lock if is_exclusive else contextlib.nullcontext():
-            return asyncio.run(run_session())
+            return run_event_loop(run_session())
 
 
 class Owner(LogClient):
@@ -355,7 +356,7 @@ class Owner(LogClient):
         try:
             return self.run_operation(recover_and_send_overrides)
         except SignatureNeededError:
-            if not asyncio.run(restore_owner_rotation(self._config_file, self.archive, self.signer)):
+            if not run_event_loop(restore_owner_rotation(self._config_file, self.archive, self.signer)):
                 raise
         return self.run_operation(recover_and_send_overrides)
 

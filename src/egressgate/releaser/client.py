@@ -45,6 +45,7 @@ from egressgate.ledger.chain import Trust
 from egressgate.ledger.erasure import ERASED_REASON
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
@@ -637,7 +638,7 @@ def release_outcomes(
                 timeout_seconds=timeout_seconds,
             )
 
-    return asyncio.run(run_release())
+    return run_event_loop(run_release())
 
 
 async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:

@@ -1,6 +1,5 @@
 """Reads a replica's log as its next start would, without changing it and while the replica may be running."""
 
-import asyncio
 import contextlib
 import os
 import sqlite3
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from egressgate.admin.backup.file_view import FileView, SourceChangedError
 from egressgate.errors import CorruptStateError
+from egressgate.node.event_loop import run_event_loop
 from egressgate.shard.log_rewrite import NEW_ENTRY_FILE_NAME, NEW_INDEX_FILE_NAME
 from egressgate.storage.derived_state import StateMachine
 from egressgate.storage.entries import DamagedEntryError, EntryKind
@@ -30,7 +30,7 @@ class LogSnapshot:
         # The empty name selects a temporary file, so the derived state need not fit in memory.
         self._database = stack.enter_context(contextlib.closing(sqlite3.connect("")))
         self._log = LogFile(entries, self.index)
-        asyncio.run(self._log.open_log())
+        run_event_loop(self._log.open_log())
         self.damaged_index: int | None = None
         with contextlib.suppress(CorruptStateError):  # An entry that has a slot was durable, and is not torn.
             unseal(index.read(self.index.get_size_bytes(), SLOT_SIZE_BYTES))
