@@ -1,6 +1,7 @@
 """Injects random faults into simulated hosts, within the fault bound under which the promises hold."""
 
 import asyncio
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -91,6 +92,7 @@ class Nemesis:
         self._world.trace_event(f"fault {fault.__name__} on {host.name}")
         self.fault_count += 1
         fault(domain, host)
+        self._inject_worker_faults()
 
     def cut_all_power(self) -> None:
         for domain in self._domains:
@@ -107,9 +109,21 @@ class Nemesis:
             host.drive.wait_for_sync = host.drive._sleep_for_sync
             host.process.resume()
             self._start_if_stopped(host)
+            if host.workers is not None:
+                host.workers.heal_workers()
+
+    def _inject_worker_faults(self) -> None:
+        """These come on top of the other faults, and may outlast every timeout of a transfer."""
+        for host in self._hosts:
+            if (pool := host.workers) is not None and host.is_running and pool.random.random() < 0.15:
+                delay_seconds = pool.random.choice((0.01, 0.3, 1.5, 8.0)) * pool.random.random()
+                fault = pool.inject_fault(functools.partial(self._call_later, delay_seconds))
+                self._world.trace_event(f"fault {fault} of a worker on {host.name}")
 
     def _schedule_undo(self, undo: Callable[..., None], *arguments: object) -> None:
-        delay_seconds = self._random.choice((0.01, 0.3, 1.5, 4.0)) * self._random.random()
+        self._call_later(self._random.choice((0.01, 0.3, 1.5, 4.0)) * self._random.random(), undo, *arguments)
+
+    def _call_later(self, delay_seconds: float, undo: Callable[..., None], *arguments: object) -> None:
         context = self._world.network.context
         self._undo_timers.append(
             asyncio.get_running_loop().call_later(delay_seconds, undo, *arguments, context=context)

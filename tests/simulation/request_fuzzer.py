@@ -16,6 +16,7 @@ import msgspec
 from msgspec import inspect
 from msgspec.structs import replace
 
+from egressgate.api.shard import DELIVER_CHUNKS
 from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, Call, Endpoint
@@ -71,7 +72,10 @@ class RequestFuzzer:
             add_signed(router, endpoint, handler, audience, *arguments, **options)
 
         def record_raw(router, method, path, handler, roles, *arguments, **options) -> None:
-            routes.append(Route(None, method, path, tuple(sorted(roles or ())), None))
+            if path == DELIVER_CHUNKS.path:  # A worker verifies its signature without `add_signed`.
+                routes.append(Route(DELIVER_CHUNKS, method, path, (), handler.__self__._settings.shard))
+            else:
+                routes.append(Route(None, method, path, tuple(sorted(roles or ())), None))
             add_raw(router, method, path, handler, roles, *arguments, **options)
 
         with mock.patch.multiple(

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-from egressgate.node.peer_files import PeerFiles
+from egressgate.shard.file_copies import FileCopier
 from tests.simulation.admin import actions
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.fixed_sequences import run_check_after
@@ -14,17 +14,17 @@ STEPS = "deploy files node-backup; propose shard-1; release 2; release 1; wait 5
 
 
 def restore_and_merge(simulation: Simulation, copy_seconds: float) -> CommandResult:
-    fetch_file = PeerFiles.fetch_file
+    copy_file = FileCopier._copy_file
 
-    async def fetch_file_slowly(*arguments) -> bool:
+    async def copy_file_slowly(*arguments) -> None:
         await asyncio.sleep(copy_seconds)
-        return await fetch_file(*arguments)
+        await copy_file(*arguments)
 
     for member_id, host in enumerate(simulation.cluster.list_hosts("shard-0")):
         actions.restore_host(simulation, host, None if member_id else simulation.backups["a"])
         host.drive.marker = None
         host.start_process()
-    with patch.object(PeerFiles, "fetch_file", fetch_file_slowly):
+    with patch.object(FileCopier, "_copy_file", copy_file_slowly):
         return actions.merge_releases(simulation)
 
 

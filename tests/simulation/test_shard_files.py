@@ -58,7 +58,7 @@ async def deliver_with_power_loss(operation_name: str, call_index: int, *, is_be
 
 
 @pytest.mark.parametrize("is_before", [True, False])
-@pytest.mark.parametrize("operation_name", ["write_range", "sync_file", "sync_names"])
+@pytest.mark.parametrize("operation_name", ["write_range", "write_existing_range", "sync_file", "sync_names"])
 def test_delivery_survives_power_loss_at_each_file_operation(operation_name: str, is_before: bool) -> None:
     call_index = 0
     with use_small_chunks():

@@ -114,6 +114,9 @@ class SiteAdmission:
             self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
             raise
         share.charge_client(client, len(response.body))
+        return self.add_reply_headers(endpoint, response)
+
+    def add_reply_headers(self, endpoint: Endpoint[Any, Any], response: Response) -> Response:
         headers = {**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING}
         if is_chunk_path(endpoint.path):
             headers[SERVER_TIME_HEADER] = str(int(self._get_time_seconds()))

@@ -17,7 +17,7 @@ def count_chunks(size_bytes: int) -> int:
     return -(-size_bytes // CHUNK_SIZE_BYTES)
 
 
-def compute_chunk_digests(data: bytes) -> bytes:
+def compute_chunk_digests(data: bytes | memoryview) -> bytes:
     """Return the concatenated SHA-256 digests of the chunks of `data`."""
     view = memoryview(data)
     offsets = range(0, len(view), CHUNK_SIZE_BYTES)
@@ -61,18 +61,19 @@ class PayloadFile(ChunkList, frozen=True, kw_only=True):
     def get_chunk_digests(self, chunks: range) -> bytes:
         return self.chunk_digests[chunks.start * HASH_SIZE_BYTES : chunks.stop * HASH_SIZE_BYTES]
 
-    def verify_chunks(self, start: int, data: bytes) -> range:
+    def find_chunks(self, start: int, size_bytes: int) -> range:
+        """Return the range of `size_bytes` from chunk `start`, or raise unless those are whole chunks."""
+        chunks = range(start, start + count_chunks(size_bytes))
+        offsets = self.locate_chunks(chunks) if start >= 0 and chunks.stop <= self.chunk_count else None
+        if offsets is None or size_bytes != offsets.stop - offsets.start:
+            raise _build_mismatch_error(start, size_bytes)
+        return chunks
+
+    def verify_chunks(self, start: int, data: bytes | memoryview) -> range:
         """Check that `data` consists of whole chunks from index `start`, and return their range."""
-        chunks = range(start, start + count_chunks(len(data)))
-        is_in_file = start >= 0 and chunks.stop <= self.chunk_count
-        offsets = self.locate_chunks(chunks) if is_in_file else None
-        if (
-            offsets is None
-            or len(data) != offsets.stop - offsets.start
-            or compute_chunk_digests(data) != self.get_chunk_digests(chunks)
-        ):
-            detail = f"{len(data)} bytes from chunk {start} do not match the payload's size and chunk digests"
-            raise VerificationError("payload-digest", detail)
+        chunks = self.find_chunks(start, len(data))
+        if compute_chunk_digests(data) != self.get_chunk_digests(chunks):
+            raise _build_mismatch_error(start, len(data))
         return chunks
 
     def verify_digest(self, actual_sha256: str) -> None:
@@ -84,6 +85,11 @@ class PayloadFile(ChunkList, frozen=True, kw_only=True):
     def verify_payload(self, data: bytes) -> None:
         if len(data) != self.size_bytes or describe_payload(data) != self:
             raise VerificationError("payload-digest", "a payload does not match its size and digests")
+
+
+def _build_mismatch_error(start: int, size_bytes: int) -> VerificationError:
+    detail = f"{size_bytes} bytes from chunk {start} do not match the payload's size and chunk digests"
+    return VerificationError("payload-digest", detail)
 
 
 def describe_payload(data: bytes) -> PayloadFile:

@@ -46,16 +46,11 @@ class LocalDirectory:
         return await self._pool.run_job(read_in_thread)
 
     async def write_range(self, name: str, offset: int, data: bytes) -> None:
-        def write_in_thread() -> None:
-            descriptor = self._open_for_writing(name)
-            try:
-                view, written_bytes = memoryview(data), 0
-                while written_bytes < len(view):
-                    written_bytes += os.pwrite(descriptor, view[written_bytes:], offset + written_bytes)
-            finally:
-                os.close(descriptor)
+        await self._pool.run_job(lambda: _write_and_close(self._open_for_writing(name), offset, data))
 
-        await self._pool.run_job(write_in_thread)
+    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+        path = self._prefix + name
+        await self._pool.run_job(lambda: _write_and_close(os.open(path, os.O_WRONLY), offset, data))
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         def sync_in_thread() -> None:
@@ -97,3 +92,12 @@ class LocalDirectory:
         if not self._was_synced:
             sync_directory(self._path.parent)
         self._was_synced = True
+
+
+def _write_and_close(descriptor: int, offset: int, data: bytes | memoryview) -> None:
+    try:
+        view, written_bytes = memoryview(data), 0
+        while written_bytes < len(view):
+            written_bytes += os.pwrite(descriptor, view[written_bytes:], offset + written_bytes)
+    finally:
+        os.close(descriptor)

@@ -34,7 +34,8 @@ DEFAULT_DIRECTORY_NAME = "payloads"
 PARTIAL_SUFFIX = ".partial"
 # A transfer names a file for this long after its last request. That outlasts the requests' own timeouts.
 TRANSFER_IDLE_SECONDS = 600.0
-_BLOCK_SIZE_BYTES = 16 * CHUNK_SIZE_BYTES  # Bounds the memory that hashing one file takes.
+_BLOCK_CHUNK_COUNT = 16  # Bounds the memory that hashing one file takes.
+_BLOCK_SIZE_BYTES = _BLOCK_CHUNK_COUNT * CHUNK_SIZE_BYTES
 _MIN_MARGIN_BYTES = 2**19  # Files leave this much, or an eighth of their size, for the log.
 _NAME_PATTERN = re.compile(r"[0-9a-f]{64}")
 _MAX_PARTIAL_COUNT = 1024  # The missing chunks of further partial files are found by reading them again.
@@ -130,9 +131,9 @@ class PayloadStore:
         async with self._get_lock(name):
             if not self.has_file(file):
                 return False
-            if (digest := await self._compute_digest(name, file.size_bytes)) == file.sha256:
+            if is_intact := await self._check_chunk_digests(file):
                 return True
-            self._record_readability(file, is_readable=digest is not None)
+            self._record_readability(file, is_readable=is_intact is not None)
             self._directory.rename_file(name, name + PARTIAL_SUFFIX)
         self.on_damage(file)
         return False
@@ -260,10 +261,7 @@ class PayloadStore:
         if missing is None or (name in self._unreadable_files and not data):
             missing = await self._scan_partial_file(file, missing)
         if not missing.isdisjoint(chunks):
-            if not self.has_space(min(file.size_bytes, len(missing) * CHUNK_SIZE_BYTES)):
-                raise NoSpaceError(
-                    f"the disk has too little free space for a file of {file.size_bytes:,} bytes"
-                )
+            self._require_space(file, len(missing))
             await self._directory.write_range(name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
             missing.difference_update(chunks)
             self.written_range_count += 1
@@ -272,6 +270,10 @@ class PayloadStore:
             if len(self._missing_chunks) > _MAX_PARTIAL_COUNT:
                 del self._missing_chunks[next(iter(self._missing_chunks))]
         return sorted(missing)
+
+    def _require_space(self, file: PayloadFile, chunk_count: int) -> None:
+        if not self.has_space(min(file.size_bytes, chunk_count * CHUNK_SIZE_BYTES)):
+            raise NoSpaceError(f"the disk has too little free space for a file of {file.size_bytes:,} bytes")
 
     def _get_lock(self, name: str) -> asyncio.Lock:
         return self._locks.setdefault(name, asyncio.Lock())
@@ -310,9 +312,7 @@ class PayloadStore:
                     return data
         if await self.check_file(file) or not is_readable:
             raise self._build_read_error(file)
-        raise NotFoundError(
-            f"this replica lacks chunks {chunks.start} to {chunks.stop} of payload {file.sha256}"
-        )
+        raise self._build_absence_error(file, chunks)
 
     async def _scan_partial_file(self, file: PayloadFile, indexes: set[int] | None = None) -> set[int]:
         """Return the missing and unreadable chunks of a file that is not durable, among any `indexes`."""
@@ -336,20 +336,38 @@ class PayloadStore:
 
     async def _complete_file(self, file: PayloadFile) -> set[int]:
         """Give the file its final name, or return the chunks that were damaged since their write."""
-        name, partial_name = file.name, file.name + PARTIAL_SUFFIX
-        await self._directory.sync_file(partial_name, file.size_bytes)
-        digest = await self._compute_digest(partial_name, file.size_bytes)
+        await self._directory.sync_file(file.name + PARTIAL_SUFFIX, file.size_bytes)
+        if not (missing := await self._verify_partial_file(file)):
+            await self._rename_partial_file(file.name)
+        return missing
+
+    async def _verify_partial_file(self, file: PayloadFile) -> set[int]:
+        digest = await self._compute_digest(file.name + PARTIAL_SUFFIX, file.size_bytes)
         if digest != file.sha256 and (missing := await self._scan_partial_file(file)):
             return missing
         self._record_readability(file, is_readable=digest is not None)
         if digest is None:
             raise self._build_read_error(file)
         file.verify_digest(digest)
+        return set()
+
+    async def _rename_partial_file(self, name: str) -> None:
         self._unsynced_names.add(name)
-        self._directory.rename_file(partial_name, name)
+        self._directory.rename_file(name + PARTIAL_SUFFIX, name)
         await self._directory.sync_names()
         self._unsynced_names.remove(name)
-        return set()
+
+    async def _check_chunk_digests(self, file: PayloadFile) -> bool | None:
+        """Return whether the complete file is intact, or None after a read error."""
+        name = file.name
+        for start in range(0, file.chunk_count, _BLOCK_CHUNK_COUNT):
+            offsets = file.locate_chunks(chunks := range(start, file.chunk_count)[:_BLOCK_CHUNK_COUNT])
+            if (block := await self._read_range(name, offsets.start, offsets.stop - offsets.start)) is None:
+                return None
+            digests = await self._run_in_worker(functools.partial(compute_chunk_digests, block))
+            if digests != file.get_chunk_digests(chunks):
+                return False
+        return True
 
     async def _compute_digest(self, stored_name: str, size_bytes: int) -> str | None:
         """Return None after a read error."""
@@ -376,6 +394,11 @@ class PayloadStore:
         elif file.name not in self._unreadable_files:
             self._unreadable_files[file.name] = file
             logger.warning("this replica needs another copy, because %s", self._build_read_error(file))
+
+    def _build_absence_error(self, file: PayloadFile, chunks: range) -> NotFoundError:
+        return NotFoundError(
+            f"this replica lacks chunks {chunks.start} to {chunks.stop} of payload {file.sha256}"
+        )
 
     def _build_read_error(self, file: PayloadFile) -> UnreadableFileError:
         return UnreadableFileError(

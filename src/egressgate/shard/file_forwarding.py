@@ -1,25 +1,25 @@
-"""Passes each uploaded range on to the other replicas, so that they finish a file together.
+"""A worker passes each uploaded range on to the other replicas' workers, so that they finish a file together.
 
-It only saves time. A receipt rests on `file_quorum`, which also copies whatever a peer has not stored.
+It only saves time. A receipt rests on `file_quorum`, and each replica copies what it has not been sent.
 """
 
 import asyncio
-import collections
 import contextlib
 import functools
+from collections.abc import Iterable
+from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.errors import UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.shard.mirror_files import Position
-from egressgate.shard.peers import Peer
-from egressgate.shard.quorum import Quorum
-from egressgate.transport.interfaces import PeerNetwork
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.node.worker_environment import WorkerEnvironment
+from egressgate.shard.payload_stores import Position
+from egressgate.shard.timing import COPY_WAIT_SECONDS, RANGE_TIMEOUT_SECONDS
+from egressgate.shard.worker_calls import REPORT_FORWARDS, ForwardReport
 
-# Of the ranges that one peer has not acknowledged. A peer that is further behind copies the files later.
-MAX_PENDING_BYTES = 32 * 2**20
+# Of one worker's forwards to one member that have outlasted their uploads. Back-pressure bounds the others.
+MAX_LAGGING_BYTES = 32 * 2**20
 
 
 class ForwardedChunks(msgspec.Struct, frozen=True, array_like=True, tag="forwarded-chunks/1"):
@@ -29,49 +29,91 @@ class ForwardedChunks(msgspec.Struct, frozen=True, array_like=True, tag="forward
     position: Position
     file: PayloadFile
     start: int
-    data: bytes
+    data: memoryview
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Forward:
+    member_id: int
+    key: str
+    position: Position
+    size_bytes: int
+    start_time: float
+    call: asyncio.Task[bool]  # Whether the member has accepted the range.
 
 
 class ChunkForwarder:
-    def __init__(self, quorum: Quorum, network: PeerNetwork) -> None:
-        self._quorum = quorum
-        self._network = network
-        self._calls: dict[tuple[Peer, str], list[asyncio.Task[bool]]] = {}  # By peer and key.
-        self._pending_bytes: collections.Counter[Peer] = collections.Counter()
+    def __init__(self, environment: WorkerEnvironment, member_count: int) -> None:
+        self.forwarded_bytes = 0
+        self._environment = environment
+        self._needed_count = member_count // 2  # With this replica, they are a majority.
+        self._worker_id = environment.random.getrandbits(62)
+        self._report_count = 0
+        self._lagging: list[dict[Forward, None]] = [{} for _ in range(member_count)]  # By member ID.
+        self._report_task: asyncio.Task[None] | None = None
+        self._is_report_due = False
 
-    def start_calls(self, message: ForwardedChunks) -> list[asyncio.Task[bool]]:
-        """The result of each call is whether its peer has replied."""
-        request, calls = msgspec.msgpack.encode(message), []
-        for peer in self._quorum.group.peers.values():
-            if peer not in self._quorum.silent_peers and self._pending_bytes[peer] < MAX_PENDING_BYTES:
-                self._pending_bytes[peer] += len(request)
-                calls.append(call := asyncio.create_task(self._call_peer(peer, request)))
-                self._calls.setdefault((peer, message.key), []).append(call)
-                call.add_done_callback(functools.partial(self._finish_call, peer, message.key, len(request)))
-        return calls
+    def start_forwards(self, message: ForwardedChunks, member_ids: Iterable[int]) -> list[Forward]:
+        """Skip a member that is behind, unless a majority needs it. It copies the range at its own pace."""
+        request, forwards = msgspec.msgpack.encode(message), list[Forward]()
+        now, size_bytes = asyncio.get_running_loop().time(), len(message.data)
+        lag_seconds = {
+            member_id: max((now - forward.start_time for forward in self._lagging[member_id]), default=0.0)
+            for member_id in member_ids
+        }
+        for member_id in sorted(lag_seconds, key=lag_seconds.__getitem__):
+            is_late = lag_seconds[member_id] > COPY_WAIT_SECONDS and len(forwards) >= self._needed_count
+            if (
+                is_late
+                or sum(forward.size_bytes for forward in self._lagging[member_id]) >= MAX_LAGGING_BYTES
+            ):
+                continue
+            call = asyncio.create_task(self._call_member(member_id, request))
+            forwards.append(Forward(member_id, message.key, message.position, size_bytes, now, call))
+            self.forwarded_bytes += size_bytes
+        return forwards
 
-    async def wait_for_majority(self, calls: list[asyncio.Task[bool]], timeout_seconds: float) -> None:
-        """Hold an upload back to the rate of the fastest majority."""
+    async def wait_for_majority(self, forwards: list[Forward]) -> bool:
+        """Hold an upload back to the rate of the fastest majority. Return whether that has the range."""
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
-        while (pending := [call for call in calls if not call.done()]) and loop.time() < deadline:
-            if 1 + sum(call.result() for call in calls if call.done()) >= self._quorum.group.majority:
-                return
+        calls, deadline = [forward.call for forward in forwards], loop.time() + COPY_WAIT_SECONDS
+        while sum(call.result() for call in calls if call.done()) < self._needed_count:
+            if not (pending := [call for call in calls if not call.done()]) or loop.time() >= deadline:
+                return False
             await asyncio.wait(pending, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED)
+        return True
 
-    async def wait_for_peer(self, peer: Peer, key: str, timeout_seconds: float) -> None:
-        """Wait for the ranges of `key` that are on their way to `peer`, which would otherwise copy them."""
-        if calls := self._calls.get((peer, key)):
-            await asyncio.wait(calls, timeout=timeout_seconds)
+    def detach_forwards(self, forwards: list[Forward]) -> None:
+        """Let the unfinished ones outlast their upload. `build_report` lists them until they end."""
+        for forward in forwards:
+            if not forward.call.done():
+                self._lagging[forward.member_id][forward] = None
+                forward.call.add_done_callback(functools.partial(self._finish_forward, forward))
 
-    async def _call_peer(self, peer: Peer, request: bytes) -> bool:
+    def build_report(self) -> ForwardReport:
+        self._report_count, self._is_report_due = self._report_count + 1, False
+        pending = {
+            (forward.member_id, forward.key, forward.position): None
+            for forwards in self._lagging
+            for forward in forwards
+        }
+        return ForwardReport(self._worker_id, self._report_count, list(pending))
+
+    async def _call_member(self, member_id: int, request: bytes) -> bool:
         with contextlib.suppress(UnavailableError):
-            await self._network.call_bulk(peer.member_id, request, CALL_TIMEOUT_SECONDS)
+            await self._environment.peers.call_bulk(member_id, request, RANGE_TIMEOUT_SECONDS)
             return True
         return False
 
-    def _finish_call(self, peer: Peer, key: str, size_bytes: int, call: asyncio.Task[bool]) -> None:
-        self._pending_bytes[peer] -= size_bytes
-        self._calls[peer, key].remove(call)
-        if not self._calls[peer, key]:
-            del self._calls[peer, key]
+    def _finish_forward(self, forward: Forward, call: asyncio.Task[bool]) -> None:
+        del (lagging := self._lagging[forward.member_id])[forward]
+        leaf = (forward.key, forward.position)
+        if not call.cancelled() and all((other.key, other.position) != leaf for other in lagging):
+            self._is_report_due = True
+            if self._report_task is None or self._report_task.done():
+                self._report_task = asyncio.create_task(self._send_reports())
+
+    async def _send_reports(self) -> None:
+        while self._is_report_due:
+            with contextlib.suppress(EgressGateError):  # The earlier report expires.
+                await self._environment.call_state(REPORT_FORWARDS, self.build_report())

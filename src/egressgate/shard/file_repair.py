@@ -3,33 +3,45 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError
 from egressgate.node.payload_store import UnreadableFileError
 from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn
-from egressgate.shard.file_forwarding import ForwardedChunks
-from egressgate.shard.file_quorum import COPY_WAIT_SECONDS, FileQuorum
+from egressgate.shard.file_copies import FileCopier
+from egressgate.shard.file_quorum import FileQuorum
+from egressgate.shard.file_writes import convert_disk_error
 from egressgate.shard.peer_messages import AbsentFiles, MissingFiles, MissingFilesRequest
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
+from egressgate.shard.quota import SiteQuota
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS, URGENT_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
-from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from egressgate.shard.timing import COPY_WAIT_SECONDS
 
 SCRUB_BYTES_PER_SECOND = 4e6
 
 
 class ShardFileRepairer:
-    def __init__(self, quorum: Quorum, file_quorum: FileQuorum, peer_files: PeerFiles, spawn: Spawn) -> None:
+    def __init__(
+        self,
+        quorum: Quorum,
+        quota: SiteQuota,
+        file_quorum: FileQuorum,
+        copier: FileCopier,
+        peer_files: PeerFiles,
+        spawn: Spawn,
+    ) -> None:
         self._has_copied_files = False  # Whether this incarnation has had every file that its peers had.
         self._is_search_requested = False
         self._search_requests = ChangeSignal()
         self._quorum = quorum
         self._files = quorum.store.files
+        self._quota = quota
         self._file_quorum = file_quorum
+        self._copier = copier
         self._peer_files = peer_files
         self._spawn = spawn
         self._searches: dict[LoggedFile, asyncio.Future[bool]] = {}  # See `_search_peers`.
@@ -40,10 +52,10 @@ class ShardFileRepairer:
         A refill, which follows an unverified start, needs every peer's answer and every file. Otherwise a
         stopped peer or a full disk must not keep this replica from serving.
         """
-        copies, group, answered_peers = self._file_quorum, self._quorum.group, []
+        copier, group, answered_peers = self._copier, self._quorum.group, []
 
         def count_copies() -> int:
-            return copies.started_copy_count - (0 if is_refill else copies.refused_copy_count)
+            return copier.started_count - (0 if is_refill else copier.refused_count)
 
         async def exchange_with_peer(peer: Peer) -> None:
             with contextlib.suppress(EgressGateError):
@@ -55,7 +67,7 @@ class ShardFileRepairer:
             async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
                 await asyncio.gather(*map(exchange_with_peer, group.peers.values()))
         has_answers = len(answered_peers) >= (len(group.peers) if is_refill else group.majority - 1)
-        return has_answers and not copies.copy_sources and count_copies() <= earlier_count
+        return has_answers and not copier.copies and count_copies() <= earlier_count
 
     async def _exchange_differences(self, peer: Peer) -> bool:
         """Return whether `peer` answered every offer. Skip the files that it lacks too, as in a burst."""
@@ -65,7 +77,7 @@ class ShardFileRepairer:
         reply: MissingFiles = await peer.call(MissingFilesRequest())
         self._quorum.log.require_loaded()
         exchanges = [
-            self._file_quorum.exchange_sizes(peer, self._quorum.store.get_snapshot(key))
+            self._file_quorum.exchange_sizes(peer, self._quorum.store.get_snapshot(key), is_for_receipt=False)
             for key, indexes in self._files.find_first_missing_indexes().items()
             if indexes != reply.first_indexes.get(key)
         ]
@@ -149,7 +161,7 @@ class ShardFileRepairer:
         is_complete = True
         for logged in logged_files:
             self._quorum.log.require_loaded()
-            has_space = self._file_quorum.has_copy_space(key, (logged.generation, logged.leaf_index))
+            has_space = self._quota.has_copy_space(key, (logged.generation, logged.leaf_index))
             if not (has_space and self._files.has_space(logged.file)):
                 is_complete = False
             elif not await self._search_peers(logged):
@@ -160,29 +172,10 @@ class ShardFileRepairer:
             )  # It charges a whole copy of a lost file, and deletes a partial one.
         return is_complete
 
-    async def accept_upload(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
-        """Store and forward a range of a stored leaf's file. Return the chunks that this replica lacks."""
-        logged.file.verify_chunks(start, data)
-        message = ForwardedChunks(
-            logged.key, (logged.generation, logged.leaf_index), logged.file, start, data
-        )
-        calls = self._file_quorum.forwarder.start_calls(message) if data else []
-        missing = await self.write_verified_chunks(message)
-        await self._file_quorum.forwarder.wait_for_majority(calls, MIN_OVERDUE_SECONDS)
-        return missing
-
-    async def write_verified_chunks(self, message: ForwardedChunks) -> list[int]:
-        store = self._files.open_store(message.key)
-        with _convert_disk_error():
-            missing = await store.write_verified_chunks(message.file, message.start, message.data)
-        if not missing:
-            self._file_quorum.record_arrival(message.key, *message.position)
-        return missing
-
     async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
         """Store a range of a file that precedes its leaf, and return the chunks that this replica lacks."""
         store = self._files.open_store(logged.key)
-        with _convert_disk_error():
+        with convert_disk_error():
             missing = await store.write_chunks(logged.file, start, data)
             # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
             if missing and not data:
@@ -192,7 +185,7 @@ class ShardFileRepairer:
                 if 0 < len(missing) < earlier_count and logged in self._searches:
                     raise UnavailableError(f"payload {logged.file.sha256} is being copied from a peer")
         if not missing:
-            self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
+            self._copier.record_arrival(logged.key, (logged.generation, logged.leaf_index))
         return missing
 
     async def read_chunks(self, logged: LoggedFile, chunks: range) -> bytes:
@@ -267,13 +260,5 @@ class ShardFileRepairer:
             self._quorum.log.require_loaded()
             if is_final and not self._quorum.store.get_snapshot(logged.key).is_file_needed(*position):
                 store.end_transfer(logged.file.name)  # The chunks of a peer's partial file are useless.
-        self._file_quorum.record_arrival(logged.key, logged.generation, logged.leaf_index)
+        self._copier.record_arrival(logged.key, (logged.generation, logged.leaf_index))
         self._searches.pop(logged).set_result(is_final)
-
-
-@contextlib.contextmanager
-def _convert_disk_error() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise UnavailableError("a payload file cannot be written, so this replica stops") from error

@@ -7,7 +7,6 @@ are checked after each load.
 import contextlib
 import datetime
 import functools
-import hashlib
 import itertools
 import re
 import sqlite3
@@ -17,16 +16,16 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
-from egressgate.node.payload_store import PayloadStore, UnreadableFileError, WriteFailure, fits_free_space
+from egressgate.node.payload_store import UnreadableFileError, WriteFailure, fits_free_space
+from egressgate.shard.disk_store import DiskUploadRegistry, compute_directory_name
 from egressgate.shard.erasure_index import ErasureIndex
+from egressgate.shard.payload_stores import Position
 from egressgate.shard.segments import Mirror
 from egressgate.shard.snapshot import Snapshot
 from egressgate.storage.tables import ScheduleRebuild, Table
 
 _PAGE_ROW_COUNT = 256
 _DIRECTORY_PATTERN = re.compile("payloads-[0-9a-f]{32}")
-
-Position = tuple[int, int]  # The generation and the index of a leaf.
 
 
 class FileRow(msgspec.Struct, frozen=True, array_like=True):
@@ -43,9 +42,9 @@ class PayloadStores:
     """By directory name. It needs no derived state, which lacks sites in a replay or after damage."""
 
     def __init__(self, environment: Environment, write_failure: WriteFailure) -> None:
-        self.open_store = functools.cache(lambda name: PayloadStore(environment, name, write_failure))
+        self.open_store = functools.cache(lambda name: DiskUploadRegistry(environment, name, write_failure))
 
-    def get(self, directory_name: str) -> PayloadStore | None:
+    def get(self, directory_name: str) -> DiskUploadRegistry | None:
         return self.open_store(directory_name) if _DIRECTORY_PATTERN.fullmatch(directory_name) else None
 
 
@@ -61,7 +60,7 @@ class MirrorFiles:
         self._schedule_rebuild = schedule_rebuild
         self.write_failure = WriteFailure()
         self.stores = PayloadStores(environment, self.write_failure)
-        self._stores_by_key: dict[str, PayloadStore] = {}
+        self._stores_by_key: dict[str, DiskUploadRegistry] = {}
         self.keys: dict[str, None] = {}  # Those that have files.
         # By key: the leaves that lack a needed file. No value is empty.
         self._missing: dict[str, dict[Position, FileRow]] = {}
@@ -80,9 +79,9 @@ class MirrorFiles:
         self._charged_bytes, self._unneeded_files = {}, {}
         self._reservations, self._reserved_bytes = {}, 0
 
-    def open_store(self, key: str) -> PayloadStore:
+    def open_store(self, key: str) -> DiskUploadRegistry:
         if key not in self._stores_by_key:
-            store = self.stores.open_store(f"payloads-{hashlib.sha256(key.encode()).hexdigest()[:32]}")
+            store = self.stores.open_store(compute_directory_name(key))
             store.on_damage = functools.partial(self._handle_damage, key)
             self._stores_by_key[key] = store
         return self._stores_by_key[key]

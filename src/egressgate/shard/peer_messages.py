@@ -111,6 +111,14 @@ class MissingFiles(_Message, frozen=True, tag=21):
     first_indexes: dict[str, dict[int, int]]  # By key and generation: the first leaf that lacks a file.
 
 
+class ForwardsRequest(_Message, frozen=True, tag=22):
+    key: str
+
+
+class ForwardsReply(_Message, frozen=True, tag=23):
+    positions: list[tuple[int, int]]  # The leaves of which a range is on its way to the request's sender.
+
+
 class TransferPageRequest(_Message, frozen=True, tag=14):
     """The receiver refuses it unless `start` and `end` are prefixes of its mirror."""
 
@@ -143,9 +151,10 @@ LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
 REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 
 TRANSFER_FEATURE = "transfer/1"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
+WORKERS_FEATURE = "ingest-workers/1"  # `ForwardsRequest` and `CompleteRangeRequest`.
 # Every supported release has these, but a replica of 0.6.0 still requires its peers to report them.
 _BASE_FEATURES = ("rosters", "proposal-revision", "payload-files", "erasure", "targeted-proposals")
-OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE))
+OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE, WORKERS_FEATURE))
 
 PeerRequest = (
     Offer
@@ -153,6 +162,7 @@ PeerRequest = (
     | ChangesRequest
     | FilesOffer
     | MissingFilesRequest
+    | ForwardsRequest
     | CopyRequest
     | RemovalRequest
     | TransferPageRequest
@@ -166,6 +176,7 @@ PeerReply = (
     | PeerFeatures
     | FilesAnswer
     | MissingFiles
+    | ForwardsReply
     | RemovalReport
     | TransferPage
     | LossTime

@@ -11,7 +11,7 @@ from typing import NoReturn
 
 from egressgate.api.shard import QUOTA_REFUSAL_PREFIX
 from egressgate.errors import UnavailableError
-from egressgate.shard.mirror_files import Position
+from egressgate.shard.payload_stores import Position
 from egressgate.shard.peer_messages import DiskUsage
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.snapshot import Snapshot

@@ -7,18 +7,16 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-import msgspec
-
 from egressgate.api.node_status import ConfirmedCopy, StopVerdict
-from egressgate.errors import EgressGateError, FormatError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.roster import Enrolment
 from egressgate.node.environment import Environment
-from egressgate.node.peer_files import PeerChunksRequest, PeerFiles
+from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.copy_check import confirm_copy
 from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.exchange import Exchanger
-from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
+from egressgate.shard.file_copies import FileCopier
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.loss_record import LossRecord
@@ -37,6 +35,8 @@ from egressgate.shard.peer_messages import (
     CopyRequest,
     Done,
     FilesOffer,
+    ForwardsReply,
+    ForwardsRequest,
     LossTime,
     MissingFiles,
     MissingFilesRequest,
@@ -48,6 +48,7 @@ from egressgate.shard.peer_messages import (
     TransferPageRequest,
 )
 from egressgate.shard.peers import Peer, PeerGroup
+from egressgate.shard.pending_forwards import PendingForwards
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
 from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
 from egressgate.shard.record_log import RecordLog
@@ -69,7 +70,6 @@ CHANGES_PAGE_KEY_COUNT = 1024
 SCHEDULE_INTERVAL_SECONDS = 0.01  # Computing one takes about 1 ms.
 # A peer that has not listed its changes for this long counts as unreachable, for readiness only.
 PEER_SILENCE_SECONDS = 2 * (REPAIR_INTERVAL_SECONDS + MAX_CALL_TIMEOUT_SECONDS)
-_BULK_DECODER = msgspec.msgpack.Decoder(PeerChunksRequest | ForwardedChunks)
 
 logger = logging.getLogger(__name__)
 
@@ -120,18 +120,20 @@ class ShardReplica:
         self.quota: SiteQuota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
         )
-        self._peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
-        network.set_bulk_handler(self._handle_bulk_call)
+        self.peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
         self.transfers = MirrorTransfers(self.store, self.log, self.quota.check_copy)
+        self.pending_forwards = PendingForwards()
+        self.file_copier = FileCopier(self._quorum, self.quota, peer_files, self._spawn_task)
         self.file_quorum = FileQuorum(
             self._quorum,
-            self.quota,
-            peer_files,
-            ChunkForwarder(self._quorum, network),
+            self.file_copier,
+            self.pending_forwards,
             lambda key: self.verification.is_verified(key),
             self._spawn_task,
         )
-        self.file_repairer = ShardFileRepairer(self._quorum, self.file_quorum, peer_files, self._spawn_task)
+        self.file_repairer = ShardFileRepairer(
+            self._quorum, self.quota, self.file_quorum, self.file_copier, peer_files, self._spawn_task
+        )
         self.model_file_stager = ModelFileStager(
             self._quorum, self.file_repairer, self._spawn_task, self.get_time_seconds
         )
@@ -173,6 +175,10 @@ class ShardReplica:
         self.log.require_loaded()
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
+
+    def list_responsive_peer_ids(self) -> tuple[int, ...]:
+        silent_peers = self._quorum.silent_peers
+        return tuple(peer.member_id for peer in self._group.peers.values() if peer not in silent_peers)
 
     def lacks_feature(self, name: str) -> bool:
         return self._group.lacks_feature(name)
@@ -348,6 +354,8 @@ class ShardReplica:
         if isinstance(request, MissingFilesRequest):
             self.log.require_loaded()
             return MissingFiles(self.store.files.find_first_missing_indexes())
+        if isinstance(request, ForwardsRequest):
+            return ForwardsReply(self.pending_forwards.list_positions(peer.member_id, request.key))
         if isinstance(request, CopyRequest):
             self.model_file_stager.start_copy(peer, call_id, request)
             return None
@@ -361,21 +369,6 @@ class ShardReplica:
         self._changes.notify_waiters()
         self._quorum.notify_rounds()
         return Done()
-
-    async def _handle_bulk_call(self, sender_id: int, data: bytes) -> bytes:
-        try:
-            request = _BULK_DECODER.decode(data)
-        except msgspec.DecodeError:
-            raise FormatError("the call neither requests nor forwards chunks") from None
-        if isinstance(request, PeerChunksRequest):
-            return await self._peer_files.serve_chunks(sender_id, request)
-        self.log.require_loaded()
-        row = self.store.files.find_missing_row(request.key, request.position)
-        if row is None or request.file not in row.files:
-            raise UnavailableError(f"no leaf of this replica lacks payload {request.file.sha256}")
-        self.quota.reserve_copy(request.key, request.position)
-        await self.file_repairer.write_verified_chunks(request)
-        return b""
 
     def _list_changes(self, cursor: ChangesRequest) -> Changes:
         self.log.require_loaded()

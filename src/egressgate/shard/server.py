@@ -1,39 +1,22 @@
 """A replica of a shard as a state process and its ingest workers."""
 
-import asyncio
 import functools
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.node.environment import Environment, Service
 from egressgate.node.runner import reduce_collections, run_node
-from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.node.worker_supervisor import WorkerOptions
 from egressgate.shard.config import ShardConfig
 from egressgate.shard.identity import load_shard_binding
+from egressgate.shard.ingest_worker import IngestSettings, IngestWorker
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
 from egressgate.shard.worker_count import choose_worker_count
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.interfaces import PeerNetwork
-from egressgate.transport.router import Router
-
-
-class _RelayOnlyService(Router):
-    """A worker that only terminates TLS."""
-
-    paths: frozenset[str] = frozenset()
-
-    def __init__(self, _environment: WorkerEnvironment) -> None:
-        super().__init__()
-
-    async def run(self) -> None:
-        await asyncio.Event().wait()
-
-    def collect_metrics(self) -> Mapping[str, float]:
-        return {}
 
 
 def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:
@@ -41,6 +24,7 @@ def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.
     config = load_config(config_path, ShardConfig)
     binding = load_shard_binding(config)
     worker_count = config.worker_count or choose_worker_count(config, config_path)
+    settings = IngestSettings(config.shard, len(config.peer_addresses))
     reduce_collections()
     run_node(
         config,
@@ -48,7 +32,7 @@ def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.
         binding=binding,
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,
-        workers=WorkerOptions(worker_count, _RelayOnlyService),
+        workers=WorkerOptions(worker_count, functools.partial(IngestWorker, settings)),
     )
 
 

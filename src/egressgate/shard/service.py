@@ -2,19 +2,24 @@
 
 from collections.abc import Mapping
 
+import msgspec
+
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.api.restores import READ_RESTORE_TIME, RestoreTime
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.api.witness import READ_CLOSURE, Closure, LogQuery
-from egressgate.errors import EgressGateError
+from egressgate.errors import EgressGateError, FormatError
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
+from egressgate.node.peer_files import PeerChunksRequest
 from egressgate.node.waiting import run_with_background_tasks
+from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.shard.access import ShardAccess
 from egressgate.shard.chunk_endpoints import ChunkEndpoints
 from egressgate.shard.delivery_endpoints import DeliveryEndpoints
 from egressgate.shard.erasure_endpoints import ErasureEndpoints
+from egressgate.shard.ingest_worker import IngestSettings, IngestWorker, WorkerRequest
 from egressgate.shard.mirror_heads import MirrorHeads
 from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
@@ -24,13 +29,18 @@ from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.roster_endpoints import RosterEndpoints
 from egressgate.shard.site_access import SiteAccess
+from egressgate.shard.upload_endpoints import UploadEndpoints
 from egressgate.shard.usage_endpoints import UsageEndpoints
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router, RouteRule
 
+_BULK_DECODER = msgspec.msgpack.Decoder(PeerChunksRequest | WorkerRequest)
+
 
 class ShardService:
+    """The state process. A worker of its own serves the uploads and forwards that reach no worker process."""
+
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
         self._router = Router()
@@ -45,7 +55,8 @@ class ShardService:
         self._deliveries.add_routes(self._router)
         RosterEndpoints(self.replica, self._sites).add_routes(self._router)
         MirrorReadEndpoints(self.replica, self._sites, heads).add_routes(self._router)
-        ChunkEndpoints(self.replica, self._sites, heads).add_routes(self._router)
+        ChunkEndpoints(self.replica, self._sites).add_routes(self._router)
+        UploadEndpoints(self.replica, self._sites, heads).add_routes(self._router)
         self._missing_sites = MissingSiteCounter(self.replica)
         self._access = ShardAccess(self.replica)
         self._access.add_routes(self._router)
@@ -55,6 +66,17 @@ class ShardService:
         operator.add_routes(self._router)
         usage = UsageEndpoints(self.replica, self._sites.confirm_former_chain, operator.confirm_sites)
         usage.add_routes(self._router, self._sites.admission)
+        self._worker = IngestWorker(
+            IngestSettings(settings.shard, settings.member_count),
+            WorkerEnvironment(
+                environment.random,
+                environment.disk.open_directory,
+                self._router.handle_request,
+                peers,
+                environment.run_in_worker,
+            ),
+        )
+        peers.set_bulk_handler(self._handle_bulk_call)
 
     async def run(self) -> None:
         await run_with_background_tasks(
@@ -82,15 +104,27 @@ class ShardService:
     def list_route_rules(self) -> list[RouteRule]:
         return self._router.list_rules()
 
+    async def _handle_bulk_call(self, sender_id: int, data: bytes) -> bytes:
+        try:
+            request = _BULK_DECODER.decode(data)
+        except msgspec.DecodeError:
+            raise FormatError("the call neither requests nor forwards chunks") from None
+        if isinstance(request, PeerChunksRequest):
+            return await self.replica.peer_files.serve_chunks(sender_id, request)
+        return await self._worker.serve_member(request)
+
+    def _select_handler(self, request: Request) -> IngestWorker | Router:
+        return self._worker if request.path in self._worker.paths else self._router
+
     def get_max_request_bytes(self, request: Request) -> int:
-        return self._router.get_max_request_bytes(request)
+        return self._select_handler(request).get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
         try:
             await self._access.check_request(request)
         except EgressGateError as error:
             return encode_error(error)
-        return await self._router.handle_request(request)
+        return await self._select_handler(request).handle_request(request)
 
     async def prepare_shutdown(self) -> None:
         """Do nothing: a shard has no leadership to transfer."""

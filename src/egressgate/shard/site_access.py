@@ -45,7 +45,7 @@ class SiteAccess:
         self.admission = SiteAdmission(
             replica.settings.vendor_key,
             self._require_loaded,
-            self._authorize_site,
+            self.authorize_site,
             self.find_chain,
             replica.environment,
         )
@@ -163,7 +163,7 @@ class SiteAccess:
     async def _require_loaded(self) -> None:
         self._replica.log.require_loaded()
 
-    def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
+    def authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
         """Refuse an unlisted `signer` from local state, before it causes traffic between the replicas."""
         key = verify_chain(roster_notes).enrolment.origin
         snapshot = self._store.get_snapshot(key)

@@ -68,6 +68,10 @@ class MonitoredDirectory:
         with self._monitor.track_work(len(data)):
             await self._directory.write_range(name, offset, data)
 
+    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+        with self._monitor.track_work(len(data)):
+            await self._directory.write_existing_range(name, offset, data)
+
     async def sync_file(self, name: str, size_bytes: int) -> None:
         with self._monitor.track_work(size_bytes):
             await self._directory.sync_file(name, size_bytes)

@@ -48,6 +48,9 @@ class Directory(Protocol):
     async def write_range(self, name: str, offset: int, data: bytes) -> None:
         """Write at any offset. It creates the file and the directory if they are absent."""
 
+    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+        """Like `write_range`, but raise `FileNotFoundError` if the file is absent."""
+
     async def sync_file(self, name: str, size_bytes: int) -> None:
         """Truncate the file to `size_bytes`, and make its content durable."""
 

@@ -5,7 +5,10 @@ heartbeat is an integer below 128, and promises the next item within that many t
 nothing. Interim (1xx) responses cannot do this, because nginx takes one for the final response.
 """
 
+import asyncio
+import contextlib
 import math
+from collections.abc import Callable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -13,6 +16,7 @@ import msgspec
 from egressgate.errors import FormatError
 from egressgate.transport.http_message import MAX_HEADER_BYTES
 from egressgate.transport.interfaces import Response
+from egressgate.transport.timing import MIN_CHUNK_OVERDUE_SECONDS, MIN_OVERDUE_SECONDS
 
 HEARTBEATS_HEADER = "egressgate-heartbeats"  # Of a request: the version of this format that its client reads.
 HEARTBEATS_VERSION = "1"
@@ -36,6 +40,20 @@ class _ResponseItem(msgspec.Struct):
     status: Annotated[int, msgspec.Meta(ge=200, le=999)]
     body: bytes
     headers: msgspec.Raw
+
+
+@contextlib.contextmanager
+def hold_reply(send_heartbeat: Callable[[float], None] | None, timeout_seconds: float) -> Iterator[None]:
+    """Keep the client waiting for a block that ends within `timeout_seconds`. A short one sends nothing."""
+    if send_heartbeat is None:
+        yield
+        return
+    promised_seconds = timeout_seconds + MIN_CHUNK_OVERDUE_SECONDS  # For the steps after the block.
+    timer = asyncio.get_running_loop().call_later(MIN_OVERDUE_SECONDS, send_heartbeat, promised_seconds)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def encode_heartbeat(timeout_seconds: float) -> bytes:

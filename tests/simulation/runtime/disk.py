@@ -163,6 +163,21 @@ class FakeDirectory:
             file.truncate(offset + len(data))
         file.overwrite(offset, data)
 
+    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+        """A process can be paused between opening the file and writing to it."""
+        await asyncio.sleep(0)
+        if (stored := self._drive.files.get(path := self._prefix + name)) is None:
+            raise FileNotFoundError(errno.ENOENT, "simulated absent file")
+        await self._disk.wait_for_write()
+        if self._drive.is_full:
+            raise OSError(errno.ENOSPC, "simulated full disk")
+        file, end = FakeFile(self._disk, path, stored), offset + len(data)
+        if stored.content[offset:end] == stored.durable[offset:end] == data and not stored.unreadable_offsets:
+            return  # No power loss can tear a write of the same bytes.
+        if file.get_size_bytes() < end:
+            file.truncate(end)
+        file.overwrite(offset, data)
+
     async def sync_file(self, name: str, size_bytes: int) -> None:
         file = self._open_file(name)
         file.truncate(size_bytes)
@@ -234,6 +249,7 @@ class FakeDisk:
         self.drive = drive
         self._is_attached = True
         self.databases: dict[str, FakeDatabase] = {}
+        self.wait_for_write: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
 
     def require_attached(self) -> None:
         if not self._is_attached:

@@ -8,10 +8,12 @@ from collections.abc import Callable
 from typing import Generic, Protocol, TypeVar
 
 from egressgate.node.environment import Environment
+from egressgate.shard.service import ShardService
 from egressgate.transport.interfaces import PeerIdentity
 from tests.simulation.runtime.disk import Backup, Drive
 from tests.simulation.runtime.loop import CURRENT_PROCESS, Process
 from tests.simulation.runtime.network import FakeHttpClient, FakePeerNetwork, Network
+from tests.simulation.runtime.workers import WorkerPool
 
 START_TIME_SECONDS = 1_800_000_000.0  # 2027-01-15T08:00:00Z
 Result = TypeVar("Result")
@@ -90,6 +92,7 @@ class Host(Generic[ProgramType]):
         self.exit_error: BaseException | None = None
         self.process: Process | None = None
         self.program: ProgramType
+        self.workers: WorkerPool | None = None  # Of a shard replica.
 
     @property
     def is_running(self) -> bool:
@@ -102,15 +105,18 @@ class Host(Generic[ProgramType]):
         process.exit_callbacks.append(self.drive.detach_disk)
         environment = Environment(
             get_time_seconds=lambda: self._world.get_time_seconds() + self.clock_skew_seconds,
-            random=random.Random(self._random.getrandbits(64)),
+            random=random.Random(seed := self._random.getrandbits(64)),
             disk=self.drive.attach_disk(),
             http=FakeHttpClient(network, process, self._identity),
             run_in_worker=self._run_in_worker,
         )
         peers = FakePeerNetwork(network, process, self._member_names)
         self.program = process.context.copy().run(self._create_program, environment, peers)
+        if isinstance(self.program, ShardService):
+            generator = random.Random(seed + 1)
+            self.workers = WorkerPool(self.program, process, environment, peers, self.drive, generator)
         if hasattr(self.program, "handle_request"):
-            network.services[self.name] = (process, self.program)
+            network.services[self.name] = (process, self.workers or self.program)
         task = process.create_task(self.program.run())
         task.add_done_callback(lambda _: self._handle_exit(process, task), context=network.context)
         return self.program

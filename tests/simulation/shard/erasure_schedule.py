@@ -21,7 +21,7 @@ from tests.simulation.outcome import RunSummary
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation
 from tests.simulation.shard.fleet import SimulatedShard, create_shard_domain
-from tests.simulation.small_chunks import use_small_chunks
+from tests.simulation.small_chunks import CHUNK_SIZE_BYTES, use_small_chunks
 from tests.simulation.system.checks import require
 from tests.simulation.system.schedule import forbid_error_logs
 from tests.support.site_log import SiteLogBuilder
@@ -37,6 +37,12 @@ def has_bytes(host: Host, data: bytes) -> bool:
     return any(data in each.content or data in each.durable for each in files) or any(
         data in image for image in drive.databases.values()
     )
+
+
+def _split_payload(payload: bytes) -> list[bytes]:
+    return [
+        payload[offset : offset + CHUNK_SIZE_BYTES] for offset in range(0, len(payload), CHUNK_SIZE_BYTES)
+    ]
 
 
 class ErasingSite:
@@ -76,8 +82,20 @@ class ErasingSite:
             member_id, shard.DELIVER, start=start, leaves=leaves, checkpoint=checkpoint
         )
 
-    async def send_chunks(self, member_id: int, index: int, data: bytes) -> None:
-        await self.call_shard(member_id, shard.DELIVER_CHUNKS, index=index, file_index=0, start=0, data=data)
+    async def send_chunks(self, member_id: int, index: int, data: bytes, start: int = 0) -> None:
+        await self.call_shard(
+            member_id, shard.DELIVER_CHUNKS, index=index, file_index=0, start=start, data=data
+        )
+
+    async def upload_slowly(self, member_id: int) -> None:
+        """Send the newest file chunk by chunk, so that later erasures meet grants and writes in progress."""
+        index = max(self.payloads)
+        chunks = list(enumerate(_split_payload(self.payloads[index][1])))
+        with contextlib.suppress(UnavailableError, NotFoundError):
+            await self.deliver_entries(member_id)
+            for start, chunk in self._random.sample(chunks, len(chunks)):
+                await self.send_chunks(member_id, index, chunk, start)
+                await asyncio.sleep(self._random.choice((0.1, 2.0)) * self._random.random())
 
     async def deliver_log(self, member_id: int = 0) -> bool:
         """Return whether the shard has signed a receipt for the whole log."""
@@ -111,17 +129,25 @@ class ErasingSite:
     def list_stored_indexes(self, host: Host) -> set[int]:
         return {index for index, (_, payload) in self.payloads.items() if has_bytes(host, payload[-8:])}
 
+    def list_partly_stored_indexes(self, host: Host) -> set[int]:
+        return {
+            index
+            for index, (_, payload) in self.payloads.items()
+            if any(has_bytes(host, chunk) for chunk in _split_payload(payload))
+        }
+
     async def wait_for_removal(self, erased_indexes: set[int]) -> None:
         """Wait until a statement names exactly those, and every running replica holds exactly the others."""
         expected = self.payloads.keys() - erased_indexes
         for _ in range(120):
             stored = [self.list_stored_indexes(host) for host in self._shard.hosts if host.is_running]
+            kept = [self.list_partly_stored_indexes(host) for host in self._shard.hosts if host.is_running]
             stated = self.list_stated_indexes(await self.read_statement())
-            if stated == erased_indexes and all(each == expected for each in stored):
+            if stated == erased_indexes and all(each == expected for each in stored + kept):
                 return
             await asyncio.sleep(1)
         require(all(each >= expected for each in stored), "retained-payload-lost", f"{self.origin}: {stored}")
-        require(all(each == expected for each in stored), "erased-payload-kept", f"{self.origin}: {stored}")
+        require(all(each == expected for each in kept), "erased-payload-kept", f"{self.origin}: {kept}")
         require(False, "wrong-statement", f"it names {sorted(stated)}, not {sorted(erased_indexes)}")
 
 
@@ -160,7 +186,8 @@ class ErasureSchedule:
                 self.site.log.append_command(SetRetention(days=RETENTION_DAYS))
             if self._random.random() < 0.3:
                 self.append_erasure((age_days := self._random.randrange(4)) + 1, age_days)
-            for operation in (self.site.deliver_log, self.other_site.deliver_log, self._check_statement):
+            upload = self._random.choice((self.site.deliver_log, self.site.upload_slowly))
+            for operation in (upload, self.other_site.deliver_log, self._check_statement):
                 clients.append(asyncio.create_task(operation(self._random.randrange(len(self.shard.hosts)))))
             await asyncio.sleep(self._random.uniform(0, 0.2))
             if self._random.random() < 0.6:
@@ -182,7 +209,7 @@ class ErasureSchedule:
         stated = self.site.list_stated_indexes(await self.site.read_statement(member_id))
         if stated and host.is_running and host.program is program:  # Otherwise it may have been restored.
             self._counts["statements"] += 1
-            kept = stated & self.site.list_stored_indexes(host)
+            kept = stated & self.site.list_partly_stored_indexes(host)
             require(not kept, "statement-before-removal", f"{host.name} holds the payloads {sorted(kept)}")
 
 

@@ -100,7 +100,7 @@ MUTATIONS.add_mutation("entries-wait-for-files", (Deliverer, "_send_range", send
 MUTATIONS.add_mutation(
     "receipt-for-one-copy",
     (file_quorum, "select_sizes", lambda votes, _: select_sizes(votes, 1)),
-    (ChunkForwarder, "start_calls", lambda *_: []),  # Otherwise a file rarely has only one copy.
+    (ChunkForwarder, "start_forwards", lambda *_: []),  # Otherwise a file rarely has only one copy.
 )
 MUTATIONS.add_mutation(
     "merge-hides-unread-entries", (_ShardReader, "_check_unreceipted_entries", forget_unreceipted_entries)

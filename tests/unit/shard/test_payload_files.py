@@ -20,9 +20,10 @@ from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.shard import replica
-from egressgate.shard.chunk_endpoints import ChunkEndpoints
+from egressgate.shard.copy_jobs import CopyJobs
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import FileQuorum
+from egressgate.shard.mirror_heads import MirrorHeads
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
 from egressgate.shard.site_status import build_window_status
@@ -86,6 +87,17 @@ async def deliver_wide_night(vendor, age_days=0):
     return index
 
 
+@contextlib.contextmanager
+def refuse_copies():
+    """Make each copy from a peer fail, in workers and in state processes."""
+    error = UnavailableError("the copy failed")
+    with (
+        mock.patch.object(PeerFiles, "fetch_file", side_effect=error),
+        mock.patch.object(CopyJobs, "copy_chunks", side_effect=error),
+    ):
+        yield
+
+
 def list_holders(vendor, payload):
     return [
         host
@@ -143,7 +155,8 @@ async def test_chunks_need_their_entry_their_digest_and_a_replica_key(vendor):
         await send_chunks(vendor, site, index, 1, chunk)
     with pytest.raises(AuthorizationError):
         await send_chunks(vendor, site, index, 0, chunk, site.auditor_key)
-    assert not [path for host in vendor.shards[0] for path in host.drive.files if "payloads" in path]
+    files = [item for host in vendor.shards[0] for item in host.drive.files.items()]
+    assert not [path for path, stored in files if "payloads" in path and stored.content]
 
 
 @simulate_vendor()
@@ -243,8 +256,8 @@ async def test_only_copy_that_is_deleted_after_its_upload_is_requested_again_bef
     for start in range(file.chunk_count):
         chunk = payload[file.locate_chunks(range(start, start + 1))]
         with (
-            mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
-            mock.patch.object(ChunkEndpoints, "_read_completed_head", return_value=None),
+            mock.patch.object(ChunkForwarder, "start_forwards", return_value=[]),
+            mock.patch.object(MirrorHeads, "read_head", side_effect=UnavailableError("no head")),
         ):
             await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=mirror.urls[:1]))
     files = vendor.shards[0][0].drive.files
@@ -258,8 +271,8 @@ async def test_file_on_one_replica_gets_no_receipt_until_a_peer_copies_it(vendor
     index = append_wide_night(site := vendor.sites[0])
     await vendor.deliver_log(site)
     with (
-        mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
-        mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")),
+        mock.patch.object(ChunkForwarder, "start_forwards", return_value=[]),
+        refuse_copies(),
     ):
         await upload_file(vendor, site, index)
         receipted_size = (await vendor.deliver_log(site)).receipted_size
@@ -319,7 +332,7 @@ async def test_copy_from_a_peer_that_sends_no_chunk_is_replaced(vendor):
     call_bulk = FakePeerNetwork.call_bulk
     with (
         mock.patch.object(FakePeerNetwork, "call_bulk", call_unless_hung),
-        mock.patch.object(ChunkForwarder, "start_calls", return_value=[]),
+        mock.patch.object(ChunkForwarder, "start_forwards", return_value=[]),
     ):
         for url in mirror.urls[:2]:
             for start in range(file.chunk_count):
@@ -344,6 +357,7 @@ async def test_upload_continues_at_a_peer_after_the_loss_of_its_receiver_and_no_
         assert (await vendor.deliver_log(site)).receipted_size is None
     assert list_holders(vendor, payload) == vendor.shards[0][1:]
     fetch_file.assert_not_called()
+    assert not any(host.workers.collect_metric("shard_copied_bytes_total") for host in vendor.shards[0])
 
 
 @simulate_vendor(site_count=1)
@@ -507,7 +521,7 @@ async def test_replicas_without_space_answer_that_they_lack_a_chunk_and_serve_th
     index = append_wide_night(site := vendor.sites[0])
     await vendor.deliver_log(site)
     (file, payload), mirror = get_payload(site, index), vendor.enrolments[0].mirror
-    with mock.patch.object(ChunkForwarder, "start_calls", return_value=[]):
+    with mock.patch.object(ChunkForwarder, "start_forwards", return_value=[]):
         for start in (0, 1):
             chunk, url = payload[file.locate_chunks(range(start, start + 1))], mirror.urls[start]
             await send_chunks(vendor, site, index, start, chunk, mirror=replace(mirror, urls=(url,)))
@@ -554,7 +568,7 @@ def test_dropped_branch_loses_its_own_file_and_keeps_a_shared_one(has_erasure):
         await vendor.deliver_log(fork)
         await asyncio.sleep(6)
         hosts[0].restore_backup(dropped_backup)
-        with mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")):
+        with refuse_copies():
             hosts[0].start_process()
             await asyncio.sleep(30)
         assert hosts[0].program.replica.store.dropped_branch_count == 1
@@ -578,7 +592,7 @@ async def test_verified_replica_keeps_its_files_while_it_replaces_a_dropped_bran
     with pytest.raises(UnavailableError):
         await vendor.call_shard(fork, shard.DELIVER, build_delivery(fork, size), mirror=first)
     await vendor.call_shard(site, shard.DELIVER, build_delivery(site, size), mirror=second)
-    with mock.patch.object(PeerFiles, "fetch_file", side_effect=UnavailableError("the copy failed")):
+    with refuse_copies():
         network.heal_links()
         network.faults.base_latency_seconds = 0.05  # The drop is synced before the other branch arrives.
         await asyncio.sleep(30)

@@ -1,5 +1,6 @@
 """Finds the logs that a node's state holds and the files that they need, with that role's own code."""
 
+import hashlib
 from collections.abc import Callable, Container, Mapping, Sequence
 from types import SimpleNamespace
 from typing import cast
@@ -11,6 +12,7 @@ from egressgate.admin.backup.log_snapshot import LogSnapshot
 from egressgate.api.node_status import ConfirmedCopy
 from egressgate.errors import CorruptStateError
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import ModelLedger
@@ -40,6 +42,7 @@ class NodeContents(msgspec.Struct, kw_only=True):
     # Gets an origin of `log_sizes`, and a size up to its own. It needs the open log, and a witness has none.
     compute_root: Callable[[str, int], bytes] | None = None
     unerased_digests: dict[str, str] = {}  # The SHA-256 of each logged file that is not erased.
+    shard_files: dict[str, PayloadFile] = {}  # Those of them that a shard knows by their chunk digests alone.
     needed_names: set[str] = set()  # Those of them whose loss is not logged, and that the group has received.
     undelivered_sites: dict[str, str] = {}  # The site of each file that the shard has not received.
     erasing_directories: set[str] = set()  # In these, every file that is not in `unerased_digests` is erased.
@@ -52,6 +55,19 @@ class NodeContents(msgspec.Struct, kw_only=True):
             for name in self.needed_names.union(self.undelivered_sites)
             if digests.get(name) != self.unerased_digests[name]
         )
+
+    def correct_digest(self, name: str, actual_sha256: str, source: FileView) -> None:
+        """Expect the SHA-256 of the logged chunks. A site's false whole digest must not fail a backup."""
+        file = self.shard_files.get(name)
+        if file is None or actual_sha256 == file.sha256 or source.get_size_bytes() != file.size_bytes:
+            return
+        digest = hashlib.sha256()
+        for index in range(file.chunk_count):
+            offsets = file.locate_chunks(chunks := range(index, index + 1))
+            digest.update(chunk := source.read(offsets.start, offsets.stop - offsets.start))
+            if hashlib.sha256(chunk).digest() != file.get_chunk_digests(chunks):
+                return
+        self.unerased_digests[name] = digest.hexdigest()
 
     def is_erased(self, name: str) -> bool:
         return name.partition("/")[0] in self.erasing_directories and name not in self.unerased_digests
@@ -76,15 +92,16 @@ class _IndexedFiles(MirrorFiles):
             for row in self.iterate_rows(mirror):
                 if self._is_erased(snapshot.key, mirror.generation, row):
                     continue
-                digests = {f"{directory_name}/{file.name}": file.sha256 for file in row.files}
-                contents.unerased_digests |= digests
+                files = {f"{directory_name}/{file.name}": file for file in row.files}
+                contents.shard_files |= files
+                contents.unerased_digests |= {name: file.sha256 for name, file in files.items()}
                 if not snapshot.is_file_needed(mirror.generation, row.leaf_index):
                     continue
                 ranges = undelivered_ranges.get(mirror.generation, ())
                 if any(first <= row.leaf_index <= last for first, last in ranges):
-                    contents.undelivered_sites |= dict.fromkeys(digests, snapshot.key)
+                    contents.undelivered_sites |= dict.fromkeys(files, snapshot.key)
                 else:
-                    contents.needed_names.update(digests)
+                    contents.needed_names.update(files)
 
 
 def find_log_names(file_names: Container[str]) -> tuple[str, ...]:

@@ -42,6 +42,8 @@ def verify_backup(path: Path, config_file: Path | None) -> BackupSummary:
             log = LogSnapshot(files[names[0]], files[names[1]], stack)
             log.damaged_index = manifest.damaged_index
         contents = read_contents(header.identity, log, files, manifest.node_state.confirmed)
+        for name, source in files.items():
+            contents.correct_digest(name, manifest.digests[name], source)
         omission = describe_omission(path, manifest, contents, manifest.digests)
         return build_summary(
             path, path.stat().st_size, header, contents, manifest.digests, manifest.node_state, omission

@@ -130,9 +130,7 @@ def _copy_directory(
                     archive.add_file(name, file.get_size_bytes(), file.iterate_blocks())
                 if log is not None:
                     log.require_unchanged()
-                _copy_payload_files(
-                    archive, directory, itertools.filterfalse(contents.is_erased, sorted(names))
-                )
+                _copy_payload_files(archive, directory, contents, sorted(names))
                 if contents.needed_names & names - archive.digests.keys():
                     raise SourceChangedError  # A later log has the cause of the deletion.
             log_stack.push(stack.pop_all())
@@ -164,9 +162,12 @@ def _wait_for_files(directory: Path, contents: NodeContents, deadline: float) ->
     }
 
 
-def _copy_payload_files(archive: ArchiveWriter, directory: Path, names: Iterable[str]) -> None:
+def _copy_payload_files(
+    archive: ArchiveWriter, directory: Path, contents: NodeContents, names: Iterable[str]
+) -> None:
     """Skip the files that have been deleted. One that is deleted during its copy stays readable."""
-    for name in names:
+    for name in itertools.filterfalse(contents.is_erased, names):
         with contextlib.suppress(FileNotFoundError), (directory / name).open("rb") as file:
             source = FileView.from_file(file)
             archive.add_file(name, source.get_size_bytes(), source.iterate_blocks())
+            contents.correct_digest(name, archive.digests[name], source)

@@ -1,0 +1,188 @@
+"""The state process's side of an upload: it grants and accepts the workers' writes, and signs the replies."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+import msgspec
+
+from egressgate.api.log import Empty
+from egressgate.api.shard import DELIVER_CHUNKS, ChunkDelivery, ChunkDeliveryReply, MirrorHead
+from egressgate.errors import AuthorizationError, EgressGateError, NotFoundError, UnavailableError
+from egressgate.node.worker_environment import WORKER_ROLE
+from egressgate.shard import worker_calls as calls
+from egressgate.shard.mirror_heads import MirrorHeads
+from egressgate.shard.payload_stores import WriteGrant
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS
+from egressgate.shard.replica import ShardReplica
+from egressgate.shard.site_access import SiteAccess
+from egressgate.shard.timing import COPY_WAIT_SECONDS
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_exception
+from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND, FairShare
+from egressgate.transport.heartbeats import hold_reply
+from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, decode_body
+from egressgate.transport.signed import sign_reply
+from egressgate.transport.timing import MIN_CHUNK_OVERDUE_SECONDS
+
+SendHeartbeat = Callable[[float], None] | None
+
+
+class UploadEndpoints:
+    def __init__(self, replica: ShardReplica, access: SiteAccess, heads: MirrorHeads) -> None:
+        self._replica = replica
+        self._store = replica.store
+        self._writes = replica.file_copier.writes
+        self._access = access
+        self._heads = heads
+        # By key. It is charged the bytes that store nothing new; the quota bounds the others.
+        self._waste_share = FairShare(bytes_per_second=CHUNK_BYTES_PER_SECOND)
+
+    def add_routes(self, router: Router) -> None:
+        jobs, roles = self._replica.file_copier.jobs, (WORKER_ROLE,)
+        router.add_endpoint(calls.AUTHORIZE_UPLOAD, self._authorize_upload, roles)
+        router.add_endpoint(calls.ACCEPT_UPLOAD, self._accept_upload, roles)
+        router.add_endpoint(calls.REFUSE_UPLOAD, self._refuse_upload, roles)
+        router.add_endpoint(calls.REPORT_FORWARDS, self._record_forwards, roles)
+        router.add_endpoint(calls.AUTHORIZE_FORWARD, self._authorize_forward, roles)
+        router.add_endpoint(calls.ACCEPT_FORWARD, self._accept_forward, roles)
+        router.add_endpoint(calls.TAKE_COPY_JOB, jobs.take_job, roles)
+        router.add_endpoint(calls.FINISH_COPY_JOB, jobs.finish_job, roles)
+
+    async def _authorize_upload(self, upload: calls.VerifiedUpload, call: Request) -> calls.UploadDecision:
+        signer, grant = parse_verifier_key(upload.signer), None
+
+        async def decide_upload(admitted: Request) -> Response:
+            nonlocal grant
+            delivery = decode_body(admitted.body, ChunkDelivery, is_json=upload.is_json)
+            outcome = await self._grant_upload(delivery, signer, upload.size_bytes, call.send_heartbeat)
+            if isinstance(outcome, WriteGrant):
+                grant = outcome
+                return Response(200)
+            return _encode_reply(upload, outcome)
+
+        request = Request("POST", DELIVER_CHUNKS.path, upload.body, _build_headers(upload))
+        try:
+            response = await self._access.admission.serve_request(
+                DELIVER_CHUNKS, request, signer, decide_upload
+            )
+        except Exception as error:
+            response = encode_exception(error)
+        if grant is not None:
+            return calls.UploadDecision(grant=grant, member_ids=self._replica.list_responsive_peer_ids())
+        return calls.UploadDecision(self._sign_reply(upload, response))
+
+    async def _grant_upload(
+        self, delivery: ChunkDelivery, signer: VerifierKey, size_bytes: int, send_heartbeat: SendHeartbeat
+    ) -> WriteGrant | ChunkDeliveryReply:
+        """A file without a stored entry could be a second draw of noise, so the leaf comes first."""
+        replica, position = self._replica, (delivery.generation, delivery.index)
+        # The leaf has the chunks' digests, so the signer needs no confirmation.
+        read = await self._access.authorize_read(delivery, signer, confirms_signer=False)
+        if not read.is_replica:
+            raise AuthorizationError("only a replica of the log may deliver chunks")
+        logged = self._store.segments.find_file(read.mirror, delivery.index, delivery.file_index)
+        if read.mirror is None or logged is None:
+            raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
+        key, file = logged.key, logged.file
+        if logged.is_erased or not read.snapshot.is_file_needed(*position):
+            await self._charge_waste(key, size_bytes)
+            return ChunkDeliveryReply(indexes=[])
+        if not size_bytes:
+            with hold_reply(send_heartbeat, COPY_WAIT_SECONDS):
+                await replica.file_copier.wait_for_file(key, read.mirror.origin, position)
+            replica.log.require_loaded()
+        if self._store.files.open_store(key).has_file(file):
+            await self._charge_waste(key, size_bytes)
+            await replica.file_quorum.require_copies(read.snapshot, *position)
+        replica.quota.reserve_upload(key, position)
+        if size_bytes and (grant := await self._writes.grant_write(key, position, file)):
+            return grant
+        missing = await self._writes.list_missing_chunks(key, position, file)
+        return await self._build_reply(key, delivery, signer, missing, send_heartbeat)
+
+    async def _accept_upload(self, report: calls.WrittenUpload, call: Request) -> calls.UploadDecision:
+        upload, grant = report.upload, report.written.grant
+        self._replica.pending_forwards.record_report(report.forwards)
+        try:
+            delivery = decode_body(upload.body, ChunkDelivery, is_json=upload.is_json)
+            self._access.authorize_site(
+                delivery.expand_notes(self._access.find_chain), signer := parse_verifier_key(upload.signer)
+            )
+            is_repeated = self._store.files.open_store(grant.key).has_accepted_chunks(
+                grant.file, range(report.written.start, report.written.end)
+            )
+            if (missing := await self._writes.accept_range(report.written)) is None:
+                return calls.UploadDecision()
+            await self._charge_waste(grant.key, upload.size_bytes if is_repeated else 0)
+            if not report.is_on_majority:  # A replica that is cut off must send the gate to another one.
+                await self._replica.confirm_state(grant.key)
+            reply = await self._build_reply(grant.key, delivery, signer, missing, call.send_heartbeat)
+        except Exception as error:
+            return calls.UploadDecision(self._sign_reply(upload, encode_exception(error)))
+        response = self._access.admission.add_reply_headers(DELIVER_CHUNKS, _encode_reply(upload, reply))
+        return calls.UploadDecision(self._sign_reply(upload, response), keeps_grant=bool(missing))
+
+    async def _refuse_upload(self, refusal: calls.RefusedUpload, _: Request) -> Response:
+        if refusal.key is not None:
+            await self._charge_waste(refusal.key, refusal.upload.size_bytes)
+        return self._sign_reply(
+            refusal.upload, Response(refusal.status, refusal.body, {"content-type": JSON_CONTENT_TYPE})
+        )
+
+    async def _record_forwards(self, report: calls.ForwardReport, _: Request) -> Empty:
+        self._replica.pending_forwards.record_report(report)
+        return Empty()
+
+    async def _authorize_forward(self, forwarded: calls.ForwardedFile, _: Request) -> calls.ForwardDecision:
+        key, position, file = forwarded.key, forwarded.position, forwarded.file
+        if self._writes.is_file_awaited(key, position, file):
+            self._replica.quota.reserve_copy(key, position)
+            return calls.ForwardDecision(await self._writes.grant_write(key, position, file))
+        if key in self._store.files.keys and self._store.files.open_store(key).has_file(file):
+            return calls.ForwardDecision(None)
+        raise UnavailableError(f"no leaf of this replica lacks payload {file.sha256}")
+
+    async def _accept_forward(self, written: calls.WrittenRange, _: Request) -> calls.RangeAcceptance:
+        missing = await self._writes.accept_range(written)
+        return calls.RangeAcceptance(is_accepted=missing is not None, is_complete=missing == [])
+
+    async def _build_reply(
+        self,
+        key: str,
+        delivery: ChunkDelivery,
+        signer: VerifierKey,
+        missing: list[int],
+        send_heartbeat: SendHeartbeat,
+    ) -> ChunkDeliveryReply:
+        """Add the head after the log's last file, unless a longer wait would make the gate repeat chunks."""
+        head: MirrorHead | None = None
+        timeout_seconds = CONFIRM_TIMEOUT_SECONDS if send_heartbeat else MIN_CHUNK_OVERDUE_SECONDS / 2
+        with contextlib.suppress(EgressGateError, TimeoutError):
+            self._replica.log.require_loaded()
+            if not missing and not self._store.files.list_missing_rows(key, delivery.generation):
+                with hold_reply(send_heartbeat, timeout_seconds):
+                    async with asyncio.timeout(timeout_seconds):
+                        head = await self._heads.read_head(delivery, signer)
+        return ChunkDeliveryReply(indexes=missing, head=head)
+
+    async def _charge_waste(self, key: str, size_bytes: int) -> None:
+        """Delay the reply, and so the site's next request, while the site exceeds its share."""
+        if size_bytes:
+            self._waste_share.charge_client(key, size_bytes, request_count=1)
+            if debt_seconds := self._waste_share.get_debt_seconds(key):
+                await asyncio.sleep(min(debt_seconds, COPY_WAIT_SECONDS))
+
+    def _sign_reply(self, upload: calls.VerifiedUpload, response: Response) -> Response:
+        return sign_reply(response, upload.digest, self._replica.settings.key)
+
+
+def _build_headers(upload: calls.VerifiedUpload) -> dict[str, str]:
+    return {"content-type": JSON_CONTENT_TYPE if upload.is_json else MSGPACK_CONTENT_TYPE}
+
+
+def _encode_reply(upload: calls.VerifiedUpload, reply: ChunkDeliveryReply) -> Response:
+    encode = msgspec.json.encode if upload.is_json else msgspec.msgpack.encode
+    return Response(200, encode(reply), _build_headers(upload))
