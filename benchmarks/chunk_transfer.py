@@ -88,9 +88,9 @@ class KernelLink:
             f"tc qdisc replace dev {self._device} root tbf {bucket}",
         )
 
-    def count_bytes(self) -> int:
+    def count_bytes(self, *, has_headers: bool = False) -> int:
         [counters] = json.loads(run_commands(f"tc -json -statistics qdisc show dev {self._device}"))
-        return counters["bytes"] - _PACKET_HEADER_BYTES * counters["packets"]
+        return counters["bytes"] - (0 if has_headers else _PACKET_HEADER_BYTES * counters["packets"])
 
 
 def run_commands(*commands: str) -> str:

@@ -150,9 +150,9 @@ def run_nginx(program: str, directory: Path, directives: list[str]) -> Iterator[
 
 @contextlib.contextmanager
 def insert_proxies(
-    cluster: Cluster, group: str, proxy: CountingProxy, nginx_program: str | None
+    cluster: Cluster, group: str, proxy: CountingProxy | None, nginx_program: str | None
 ) -> Iterator[None]:
-    """Put `proxy`, and then nginx, at the address of each stopped node of `group`, which gets another."""
+    """Put any `proxy`, and then nginx, at the address of each stopped node of `group`, which gets another."""
     nodes = [node for node in cluster.nodes if node.group == group]
     client_file = f"sites/{nodes[0].site}/releaser.toml" if nodes[0].site else "vendor/operator.toml"
     client_tls = _read_tls_config(cluster.directory / client_file)
@@ -161,7 +161,10 @@ def insert_proxies(
         settings = tomllib.loads((config_file := cluster.directory / node.config_file).read_text())
         node_address, nginx_address = f"{LOOPBACK_HOST}:{port}", f"{LOOPBACK_HOST}:{port + 1}"
         config_file.write_text(tomli_w.dumps(settings | {"listen": node_address}))
-        routes[settings["listen"]] = nginx_address if nginx_program else node_address
+        if proxy is None:
+            nginx_address = settings["listen"]
+        else:
+            routes[settings["listen"]] = nginx_address if nginx_program else node_address
         servers.append(
             format_nginx_server(nginx_address, node_address, _read_tls_config(config_file), client_tls)
         )

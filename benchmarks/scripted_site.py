@@ -33,14 +33,17 @@ from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.signedlog.shard_requests import ChunkRange
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.merkle import read_frontier
 from egressgate.tlog.note import Note, parse_note, verify_signatures
-from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.transport.chunk_transfer import FileUpload, upload_files
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import PooledHttpClient
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.timing import MAX_CALL_SECONDS, draw_recheck_seconds
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
+from egressgate.transport.transfer_window import DeliveryPath, DeliveryWindow
 from egressgate.witness.config import WitnessConfig
 from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
@@ -93,6 +96,7 @@ class ScriptedSite:
         self._random = random.Random()
         self._queries = [name for name in log.ledger.get_schedule().charges if name != ADAPTER_QUERY_NAME]
         self._files: dict[int, tuple[PayloadFile, memoryview]] = {}  # By leaf index.
+        self._path = DeliveryPath()
         self._release_count = self._prepared_size = 0
         self._tasks: set[asyncio.Task[None]] = set()
         self._receipts: list[tuple[int, str]] = []  # With the size that each must cover.
@@ -190,23 +194,26 @@ class ScriptedSite:
         while head.receipted_size is not None:
             with contextlib.suppress(UnavailableError):
                 self._later_head = None
-                for index in head.missing_indexes:
-                    send = functools.partial(self._send_range, index)
-                    await upload_chunks(
-                        self._files[index][0], send, MAX_CALL_SECONDS, missing, fails_fast=True
-                    )
+                counts = {index: self._files[index][0].chunk_count for index in head.missing_indexes}
+                uploads = [
+                    FileUpload(chunk_count, functools.partial(self._send_range, index), missing)
+                    for index, chunk_count in counts.items()
+                ]
+                if uploads:
+                    race = self._outbound.create_race(self._chain.enrolment.mirror, lambda: None)
+                    window = DeliveryWindow(self._path, list(counts.values()))
+                    await upload_files(uploads, window, race, MAX_CALL_SECONDS)
                 head = self._later_head or await self._outbound.fetch_mirror_head(0, self._chain)
             if head.receipted_size is not None:
                 missing = ()
                 await backoff.wait_after_failure()
         return head
 
-    async def _send_range(self, index: int, chunks: range) -> list[int]:
+    async def _send_range(self, index: int, chunks: range, route: RangeRoute) -> list[int]:
         file, payload = self._files[index]
         data = bytes(payload[file.locate_chunks(chunks)])
-        reply = await self._outbound.send_chunks(
-            self._chain.enrolment.mirror, 0, index, 0, chunks.start, data
-        )
+        chunk_range = ChunkRange(0, index, 0, chunks.start, data, file.get_chunk_digests(chunks))
+        reply = await self._outbound.send_chunks(self._chain.enrolment.mirror, chunk_range, route)
         self._later_head = reply.head or self._later_head
         return reply.indexes
 

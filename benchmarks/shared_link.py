@@ -37,16 +37,17 @@ from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_p
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import http_connection
 from egressgate.transport.call_history import CallHistory
-from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.transport.chunk_transfer import FileUpload, upload_files
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
+from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import Endpoint, call_endpoint
+from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 from egressgate.transport.tls import create_server_context
-from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT
+from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT, DeliveryPath, DeliveryWindow
 
 # Each is the time after the start at which it begins, and its nftables rules.
 FAULTS = {
@@ -83,14 +84,20 @@ async def receive_ranges(config: ShardConfig, chunk_count: int, received_flags: 
         await asyncio.Event().wait()
 
 
-async def upload_files(
-    pipe: Connection, site_index: int, config: GateConfig, urls: list[str], file: PayloadFile
+async def run_site(
+    pipe: Connection,
+    site_index: int,
+    config: GateConfig,
+    urls: list[str],
+    file: PayloadFile,
+    round_trip_seconds: float,
 ) -> None:
     async def time_upload(mode: str, start_time: float) -> float:
-        async def send_range(chunks: range) -> list[int]:
+        async def send_range(chunks: range, route: RangeRoute) -> list[int]:
             offsets = file.locate_chunks(chunks)
             message = UploadedRange(site_index, chunks.start, bytes(offsets.stop - offsets.start))
-            return (await client.call(UPLOAD, message, CALL_TIMEOUT_SECONDS)).indexes
+            call = Call(UPLOAD, message, None)
+            return (await client.send_call(call, CALL_TIMEOUT_SECONDS, route=route)).indexes
 
         async with create_outbound_client(config.outbound) as http:
             history = CallHistory(random.Random(site_index))
@@ -105,7 +112,10 @@ async def upload_files(
                 with mock.patch.object(http_connection, "enable_pacing"):
                     await call_endpoint(http, url, UPLOAD, message, 3 * MAX_CALL_SECONDS)
             else:
-                await upload_chunks(file, send_range, MAX_CALL_SECONDS)
+                now = asyncio.get_running_loop().time()
+                race = ReplicaRace(history.shuffle_targets(urls), round_trip_seconds, now)
+                window = DeliveryWindow(DeliveryPath(), [file.chunk_count])
+                await upload_files([FileUpload(file.chunk_count, send_range)], window, race, MAX_CALL_SECONDS)
             return time.time() - start_time
 
     while True:
@@ -143,10 +153,11 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     for node in replicas:
         config = load_config(directory / node.config_file, ShardConfig)
         start_process(node.host, receive_ranges, config, file.chunk_count, received_flags)
+    urls = [node.url for node in replicas]
     for index, link in enumerate(site_links):
         pipe, child_pipe = multiprocessing.Pipe()
         start_process(
-            link.host, upload_files, child_pipe, index, gate_config, [each.url for each in replicas], file
+            link.host, run_site, child_pipe, index, gate_config, urls, file, link.round_trip_ms / 1000
         )
         child_pipe.close()
         pipes.append(pipe)

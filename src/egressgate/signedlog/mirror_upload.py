@@ -10,8 +10,11 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.erased_payloads import find_erased_leaves
 from egressgate.signedlog.log import SignedLog
-from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.signedlog.shard_requests import ChunkRange
+from egressgate.transport.chunk_transfer import FileUpload, upload_files
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.transfer_window import DeliveryPath, DeliveryWindow
 
 
 async def upload_missing_files(
@@ -20,6 +23,7 @@ async def upload_missing_files(
     generation: int,
     head: MirrorHead,
     first_new_index: int,
+    path: DeliveryPath,
     record_progress: Callable[[], None],
 ) -> MirrorHead | None:
     """Upload what `head`, a verified prefix on `mirror`, lists. Return any later head, unverified.
@@ -32,18 +36,22 @@ async def upload_missing_files(
         leaf = log.store.read_leaf(generation, index)[0]
         return (await find_erased_leaves(log, generation, [leaf]))[0]
 
-    async def send_range(index: int, file_index: int, file: PayloadFile, chunks: range) -> list[int]:
+    async def send_range(
+        index: int, file_index: int, file: PayloadFile, chunks: range, route: RangeRoute
+    ) -> list[int]:
         nonlocal later_head
-        data = await log.read_chunks(file, chunks) if chunks else b""
+        with log.file_repairer.watch_read(file):
+            data = await log.payloads._read_verified_chunks(file, chunks) if chunks else b""
         if await is_erased(index):
             raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
-        reply = await log.get_mirror().send_chunks(mirror, generation, index, file_index, chunks.start, data)
-        if chunks:
-            record_progress()
+        chunk_range = ChunkRange(
+            generation, index, file_index, chunks.start, data, file.get_chunk_digests(chunks)
+        )
+        reply = await log.get_mirror().send_range(mirror, chunk_range, route)
         later_head = reply.head or later_head
         return reply.indexes
 
-    uploaded_count = 0
+    uploads = []
     for index in head.missing_indexes:
         if index >= min(head.size, log.store.get_head(generation).size) or log.is_payload_lost(
             generation, index
@@ -54,10 +62,13 @@ async def upload_missing_files(
         ):
             if not await is_erased(index) and log.file_repairer.check_presence(file):
                 send = functools.partial(send_range, index, file_index, file)
-                missing = None if index >= first_new_index else ()
-                await upload_chunks(file, send, MAX_CALL_SECONDS, missing, fails_fast=True)
-                uploaded_count += 1
-    if head.missing_indexes and not uploaded_count:
+                uploads.append(FileUpload(file.chunk_count, send, None if index >= first_new_index else ()))
+    if uploads:
+        race = log.get_mirror().create_race(mirror, record_progress)
+        window = DeliveryWindow(path, [upload.chunk_count for upload in uploads])
+        await upload_files(uploads, window, race, MAX_CALL_SECONDS)
+        path.has_lost_large_range = False
+    elif head.missing_indexes:
         message = f"the payload file of entry {head.missing_indexes[0]} is erased, or is lost or under repair"
         failure = log.file_repairer.search_failures.get((generation, head.missing_indexes[0]))
         raise UnavailableError(f"{message}: {failure}" if failure else message)

@@ -11,6 +11,7 @@
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
 8. An attempt with chunks is not slow for `chunk_seconds`, is lost later, and gets one copy at a time.
+   If it `is_raced`, it is never slow once it has left on the direct path.
 
 Safety depends on none of this, because every request is idempotent.
 """
@@ -115,6 +116,7 @@ class CallSchedule(Generic[Target]):
         first_index: int = 0,
         operation: Hashable = None,
         chunk_seconds: float = 0.0,
+        is_raced: bool = False,
     ) -> None:
         self.running: list[ScheduledAttempt[Target]] = []
         self.has_live_server = False  # A server has shown that it is alive, but slow or busy.
@@ -129,6 +131,7 @@ class CallSchedule(Generic[Target]):
         self._first_index = first_index
         self._operation = None if chunk_seconds else operation
         self._chunk_seconds = chunk_seconds
+        self._is_raced = is_raced
         self._latencies_seconds = history.get_latencies_seconds(operation)
         # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
@@ -420,6 +423,8 @@ class CallSchedule(Generic[Target]):
         delay_seconds = max(delay_seconds, self._chunk_seconds)
         if (progress := attempt.progress) is None or progress.send_time is None:
             return attempt.start_time + delay_seconds
+        if self._is_raced and attempt.candidate.via is None:
+            return math.inf
         if progress.heartbeat_seconds:
             due_time = self._get_heartbeat_deadline(attempt) + MIN_OVERDUE_SECONDS
             return (

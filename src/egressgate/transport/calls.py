@@ -97,6 +97,7 @@ async def run_call(
     first_index: int = 0,
     operation: Hashable = None,
     has_chunks: bool = False,
+    is_raced: bool = False,
     size_bytes: float = math.inf,
     fails_fast: bool = False,
     max_timeout_seconds: float = 0.0,
@@ -111,6 +112,7 @@ async def run_call(
     `operation` names the calls that have this one's usual latency.
     `has_chunks` marks a request of `chunk_transfer`, whose copies are costly. `size_bytes` counts the
     bytes of such a request and of its reply.
+    `is_raced` means that the caller compares the servers itself. See `replica_race`.
     `fails_fast` ends the call once every candidate has answered or failed, for a caller that has a backoff.
     `max_timeout_seconds` replaces the timeout once a server has shown that it is alive, but slow or busy.
     `max_transfer_seconds` is how far a transfer that makes progress may extend the timeout.
@@ -137,6 +139,7 @@ async def run_call(
         fan_out=fan_out,
         first_index=first_index,
         operation=operation,
+        is_raced=is_raced,
         chunk_seconds=min(
             history.chunk_latency.get_overdue_seconds(now, size_bytes), (max_deadline - now) / 2
         )

@@ -19,6 +19,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply, is_chunk_path
 from egressgate.transport.signed import Credentials, ReplyKeyError
 from egressgate.transport.throttling import RequestTooLargeError
@@ -124,16 +125,24 @@ class ShardClient:
         return await self.send_call(call, timeout_seconds, is_probe=is_probe, is_download=is_download)
 
     async def send_call(
-        self, call: Call[Reply], timeout_seconds: float, *, is_probe: bool = False, is_download: bool = False
+        self,
+        call: Call[Reply],
+        timeout_seconds: float,
+        *,
+        is_probe: bool = False,
+        is_download: bool = False,
+        route: RangeRoute | None = None,
     ) -> Reply:
+        """A range of an upload has a `route`, which orders the members and learns where the call is."""
         size_bytes = len(call.request.body)
         _, reply = await _call_group(
             self._history,
-            self._urls,
+            (route and route.urls) or self._urls,
             self._paths,
             call,
             timeout_seconds,
             self._negotiator,
+            route=route,
             fan_out="suspects" if is_probe else "needed",
             operation=(call.request.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
             fails_fast=self._fails_fast,
@@ -155,6 +164,7 @@ async def _call_group(
     negotiator: CodingNegotiator | None = None,
     raises_key_error: bool = False,
     is_stale: Callable[[Reply], bool] | None = None,
+    route: RangeRoute | None = None,
     **options: Any,
 ) -> tuple[str, Reply]:
     """Return the URL that replied, and its reply. `options` are those of `run_call`."""
@@ -164,6 +174,8 @@ async def _call_group(
 
     async def send_request(attempt: Attempt[str]) -> Reply | _Refusal:
         http = attempt.bind_client(paths[attempt.via])
+        if route is not None:
+            route.url, route.monitor = attempt.target, attempt.monitor
         if negotiator is None:
             sent_call = call
             response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
@@ -196,6 +208,10 @@ async def _call_group(
         """A read needs a majority, so a probe that a majority has refused does not wait for a dead member."""
         refusal_count = sum(type(error) is UnavailableError for error in answers.errors.values())
         is_refused = options["fan_out"] == "suspects" and refusal_count > len(urls) // 2
+        # An upload continues with smaller ranges, instead of offering this one to every member.
+        is_refused |= route is not None and any(
+            isinstance(error, RequestTooLargeError) for error in answers.errors.values()
+        )
         return bool(answers.replies or is_refused or find_rejection(answers))
 
     loop = asyncio.get_running_loop()
@@ -207,6 +223,7 @@ async def _call_group(
         timeout_seconds,
         is_enough=is_enough,
         has_chunks=is_chunk_path(path),
+        is_raced=route is not None and route.is_raced,
         size_bytes=len(call.request.body) + call.requested_chunk_bytes,
         **options,
     )
@@ -214,6 +231,8 @@ async def _call_group(
         if isinstance(answers.replies[url], _Refusal):
             # A reference from this frame to the error would be a cycle that keeps the callers' variables.
             raise cast("_Refusal", answers.replies.pop(url)).error
+        if route is not None:
+            route.url = url
         return url, cast("Reply", answers.replies[url])
     if (rejection := find_rejection(answers)) is not None:
         raise rejection

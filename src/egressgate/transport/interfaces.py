@@ -121,6 +121,7 @@ class Request(msgspec.Struct, frozen=True):
     check_server: CheckServer | None = None
     needs_new_connection: bool = False  # Set by a client that suspects its idle connections to be dead.
     monitor: RequestMonitor | None = None
+    body_sha256: bytes = b""  # Set by a client that has hashed a large body, for its signature and journal.
     # Set by a client that signs the request. It returns whether the server signed a response.
     has_valid_signature: "Callable[[Response], bool] | None" = None
     # Set by a client that journals the request. It runs before each repeat at another address of the host.

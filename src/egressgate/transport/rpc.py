@@ -5,10 +5,11 @@ an error or a log line.
 """
 
 import copy
+import hashlib
 import re
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -50,6 +51,16 @@ def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
         raise InputError(f"the request body exceeds the endpoint's limit of {max_request_bytes} bytes")
 
 
+class EncodedMessage(NamedTuple):
+    body: bytes
+    sha256: bytes
+
+
+def encode_message(message: msgspec.Struct) -> EncodedMessage:
+    """Do the costly part of a large `Call`, which a node runs in a worker. Such a call is never deflated."""
+    return EncodedMessage(body := msgspec.msgpack.encode(message), hashlib.sha256(body).digest())
+
+
 def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Message:
     try:
         if is_json:
@@ -89,12 +100,17 @@ class Call(Generic[Reply]):
     """One request, encoded and signed once however many times it is sent."""
 
     def __init__(
-        self, endpoint: Endpoint[Message, Reply], message: Message, credentials: Credentials | None
+        self,
+        endpoint: Endpoint[Message, Reply],
+        message: Message | EncodedMessage,
+        credentials: Credentials | None,
     ) -> None:
-        body = msgspec.msgpack.encode(message)
+        body, sha256 = (
+            message if isinstance(message, EncodedMessage) else (msgspec.msgpack.encode(message), b"")
+        )
         check_request_size(len(body), endpoint.max_request_bytes)
         headers = dict((("content-type", MSGPACK_CONTENT_TYPE), *endpoint.headers))
-        self.request = Request("POST", endpoint.path, body, headers)
+        self.request = Request("POST", endpoint.path, body, headers, body_sha256=sha256)
         # A download of chunks names their range in these two fields.
         is_download = is_chunk_path(endpoint.path) and hasattr(message, "end")
         chunk_count = getattr(message, "end", 0) - getattr(message, "start", 0) if is_download else 0
@@ -107,7 +123,7 @@ class Call(Generic[Reply]):
     @cached_property
     def deflated_call(self) -> "Call[Reply] | None":
         """The same message with a deflated body and its own signature, or None if that gains nothing."""
-        if (request := deflate_request(self.request)) is None:
+        if self.request.body_sha256 or (request := deflate_request(self.request)) is None:
             return None
         call = copy.copy(self)
         call.request = request

@@ -50,7 +50,7 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
         SIGNER_HEADER: base64.b64encode(credentials.signing_key.verifier.encode().encode()).decode(),
         NONCE_HEADER: (credentials.nonce or credentials.random.randbytes(NONCE_SIZE_BYTES)).hex(),
     }
-    digest = _hash_request(credentials.audience, request.path, headers, request.body)
+    digest = _hash_request(credentials.audience, request.path, headers, request.body, request.body_sha256)
     headers[SIGNATURE_HEADER] = _encode_signature(credentials.signing_key, _REQUEST_DOMAIN + digest)
     return replace(request, headers=headers), digest
 
@@ -109,14 +109,16 @@ def _verify_reply_signature(
         ) from None
 
 
-def _hash_request(audience: str, path: str, headers: Mapping[str, str], body: bytes) -> bytes:
+def _hash_request(
+    audience: str, path: str, headers: Mapping[str, str], body: bytes, body_sha256: bytes = b""
+) -> bytes:
     # The signer and content type are covered too. Otherwise an intermediary could change them, and so obtain
     # a signed refusal that the client would accept as the reply to its own request.
     fields = [audience, path, headers[SIGNER_HEADER], headers[NONCE_HEADER], headers["content-type"]]
     if CONTENT_ENCODING_HEADER in headers:
         fields.append(headers[CONTENT_ENCODING_HEADER])
     parts = [len(encoded).to_bytes(4) + encoded for encoded in map(str.encode, fields)]
-    return hashlib.sha256(b"".join(parts) + hashlib.sha256(body).digest()).digest()
+    return hashlib.sha256(b"".join(parts) + (body_sha256 or hashlib.sha256(body).digest())).digest()
 
 
 def _create_reply_message(response: Response, request_digest: bytes) -> bytes:

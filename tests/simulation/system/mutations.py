@@ -14,7 +14,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
 from egressgate.node.waiting import open_task_scope
 from egressgate.privacy.noise import Noise
-from egressgate.signedlog import outbound
+from egressgate.signedlog import shard_requests
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import KeyType
@@ -104,7 +104,7 @@ MUTATIONS.add_mutation(
 MUTATIONS.add_mutation(
     "sending-before-quorum",
     (LogReplica, "commit_draft", send_then_commit),
-    (outbound, "_verify_leaves", skip_leaf_verification),
+    (shard_requests, "_verify_leaves", skip_leaf_verification),
 )
 MUTATIONS.add_mutation(
     "cursor-moves-back",

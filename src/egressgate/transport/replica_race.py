@@ -1,0 +1,185 @@
+"""Chooses the replica for each request of an upload. Pure: the caller passes the time.
+
+A request's time cannot tell a slow replica from a slow uplink or an overloaded vendor. Only a comparison can:
+
+1. An upload stays with one replica, whose last reply can then report the whole file.
+2. A *trial* goes to another one: early in a long upload, and when a request is stalled or late. It has
+   the next range, so it repeats no byte. If every range has left, it repeats one chunk.
+3. The upload moves to a replica that was `SWITCH_FACTOR` times as fast at the same time.
+4. A request is cancelled and repeated only once another has proved to be `REPEAT_FACTOR` times as fast.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from egressgate.transport.interfaces import RequestMonitor
+from egressgate.transport.timing import (
+    CHUNK_LATENCY_FACTOR,
+    MAX_CHUNK_OVERDUE_SECONDS,
+    MIN_CHUNK_OVERDUE_SECONDS,
+)
+
+# Connections that share a congested link differ by less.
+SWITCH_FACTOR = 2
+REPEAT_FACTOR = 3
+# Of one chunk on a new connection: two for the handshakes, and four for the slow start.
+_NEW_CONNECTION_ROUND_TRIP_COUNT = 6
+
+
+@dataclass(slots=True, eq=False)
+class RangeRoute:
+    """Connects the race with the sender of one request, which sets `url` and `monitor`."""
+
+    urls: Sequence[str] = ()  # In the order of preference.
+    is_raced: bool = False  # The race repeats it if its replica is slow, so the sender must not.
+    url: str = ""  # Of its newest attempt, and finally of its reply.
+    monitor: RequestMonitor = field(default_factory=RequestMonitor)
+
+
+@dataclass(slots=True)
+class _RunningRequest:
+    chunk_count: int
+    start_time: float
+    activity_time: float  # When its bytes last moved, or until when a heartbeat promised the next one.
+    transfer_seconds: float = 0.0
+    has_trial: bool = False
+
+
+class _Sample(NamedTuple):
+    chunk_count: int
+    latency_seconds: float
+    end_time: float
+
+
+class ReplicaRace:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        round_trip_seconds: float,
+        now: float,
+        record_progress: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`record_progress` is called whenever a request is seen to be alive."""
+        self._urls = list(urls)
+        self._round_trip_seconds = round_trip_seconds
+        self._record_progress = record_progress
+        # A slow start takes this long, so no shorter time says anything against a replica.
+        self._min_delay_seconds = MIN_CHUNK_OVERDUE_SECONDS / 2 + CHUNK_LATENCY_FACTOR * round_trip_seconds
+        self._trial_time = now + self._min_delay_seconds
+        self._requests: dict[RangeRoute, _RunningRequest] = {}
+        self._samples: dict[str, _Sample] = {}  # The last reply of each URL.
+
+    def start_request(self, chunk_count: int, start_time: float, *, is_trial: bool = False) -> RangeRoute:
+        urls = self._urls
+        if is_trial:
+            urls, self._trial_time = [*urls[1:], urls[0]], math.inf
+            for route, request in self._requests.items():
+                request.has_trial |= self._is_suspect(route, start_time)
+        route = RangeRoute(tuple(urls), is_raced=chunk_count > 0 and not is_trial, url=urls[0])
+        if chunk_count:
+            self._requests[route] = _RunningRequest(chunk_count, start_time, start_time)
+        return route
+
+    def discard_request(self, route: RangeRoute) -> None:
+        self._requests.pop(route, None)
+
+    def record_reply(self, route: RangeRoute, now: float) -> None:
+        if (request := self._requests.pop(route, None)) is None:
+            return
+        self._record_progress()
+        sample = _Sample(request.chunk_count, now - request.start_time, now)
+        if route.is_raced:
+            if route.urls[0] == self._urls[0]:  # After a failure, another replica has replied.
+                self._prefer_url(route.url)
+        elif self._compute_gain(sample, now) > SWITCH_FACTOR:
+            self._prefer_url(route.url)
+        elif route.url not in self._samples:  # It had to connect first, so it gets a second trial.
+            self._trial_time = now
+        else:
+            self._urls[1:] = sorted(self._urls[1:], key=route.url.__eq__)
+        self._samples[route.url] = sample
+
+    def read_progress(self, now: float) -> None:
+        for route, request in self._requests.items():
+            progress = route.monitor.read_progress()
+            if progress is None or progress.send_time is None:
+                continue
+            # A proxy acknowledges bytes before it has forwarded them.
+            if progress.transfer_seconds > request.transfer_seconds or progress.is_acknowledged is None:
+                request.transfer_seconds = progress.transfer_seconds
+                request.activity_time = max(request.activity_time, now)
+            request.activity_time = max(
+                request.activity_time, progress.send_time + progress.heartbeat_seconds
+            )
+            if request.activity_time >= now:
+                self._record_progress()
+
+    def needs_trial(self, remaining_seconds: float, now: float) -> bool:
+        """The unsent chunks would take `remaining_seconds` at the measured rate."""
+        if not all(route.is_raced for route in self._requests):
+            return False
+        is_long = remaining_seconds > 2 * self._min_delay_seconds and len(self._urls) > 1
+        return (is_long and now >= self._trial_time) or self.find_suspect(now) is not None
+
+    def find_suspect(self, now: float) -> RangeRoute | None:
+        """Return the oldest request that is stalled or late, and has had no trial."""
+        return next(
+            (
+                route
+                for route, request in self._requests.items()
+                if not request.has_trial and self._is_suspect(route, now)
+            ),
+            None,
+        )
+
+    def list_overtaken_routes(self, now: float) -> list[RangeRoute]:
+        """Return the requests to repeat, and leave their replica."""
+        routes = []
+        for route in self._requests:
+            if (url := self._find_faster_url(route, now)) is not None:
+                routes.append(route)
+                if route.url == self._urls[0]:
+                    self._prefer_url(url)
+        return routes
+
+    def _find_faster_url(self, route: RangeRoute, now: float) -> str | None:
+        request = self._requests[route]
+        # A stalled request needs less proof, so the sample's start-up time is not multiplied.
+        round_trip_count = _NEW_CONNECTION_ROUND_TRIP_COUNT if self._is_stalled(route, now) else 0
+        for url, sample in self._samples.items():
+            transfer_seconds = max(0.0, sample.latency_seconds - round_trip_count * self._round_trip_seconds)
+            seconds = transfer_seconds * request.chunk_count / sample.chunk_count
+            is_overtaken = now > request.start_time + self._min_delay_seconds + REPEAT_FACTOR * seconds
+            # Behind a load balancer, a new connection to the same URL may reach another replica.
+            is_rival = url != route.url or self._is_suspect(route, now)
+            if is_overtaken and is_rival and request.start_time < sample.end_time:
+                return url
+        return None
+
+    def _compute_gain(self, trial: _Sample, now: float) -> float:
+        """Return how many times as long the preferred replica has taken, at least."""
+        rivals = [
+            (request.chunk_count, now - request.start_time)
+            for route, request in self._requests.items()
+            if route.url == self._urls[0]
+        ]
+        if (sample := self._samples.get(self._urls[0])) is not None:
+            rivals.append((sample.chunk_count, sample.latency_seconds))
+        trial_seconds = max(trial.latency_seconds, 1e-3)  # The resolution of the loop's clock.
+        gains = (seconds / trial_seconds * min(1, trial.chunk_count / count) for count, seconds in rivals)
+        return max(gains, default=0)
+
+    def _is_stalled(self, route: RangeRoute, now: float) -> bool:
+        silence_seconds = now - self._requests[route].activity_time
+        return silence_seconds > MIN_CHUNK_OVERDUE_SECONDS + 2 * self._round_trip_seconds
+
+    def _is_suspect(self, route: RangeRoute, now: float) -> bool:
+        is_late = now > self._requests[route].start_time + MAX_CHUNK_OVERDUE_SECONDS
+        return is_late or self._is_stalled(route, now)
+
+    def _prefer_url(self, url: str) -> None:
+        """The replica that the upload leaves comes last."""
+        if url != (former_url := self._urls[0]):
+            self._urls = [url, *(each for each in self._urls[1:] if each != url), former_url]
