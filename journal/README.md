@@ -113,6 +113,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 ## Audits
 
 - [auditor-views](auditor-views.md): Comparing views that were read at different moments
+- [report-questions](report-questions.md): A report answers the question that was asked
 - [verdicts](verdicts.md): Proven, incomplete or violated
 - [unverifiable-records](unverifiable-records.md): Journal records that cannot be decided
 - [undecidable-hidden-successor](undecidable-hidden-successor.md): Whether a successor followed a bundle's last entry

@@ -23,6 +23,7 @@ from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.window_statuses import fetch_site_windows
 from egressgate.api import vendor
 from egressgate.api.targeted_proposals import TargetedProposal
 from egressgate.errors import (
@@ -39,7 +40,6 @@ from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.group_client import ShardClient
-from egressgate.transport.rpc import Call
 
 LATEST_SITE_COUNT = 5
 _FINAL_STATES = ("delivered", "erased")  # No later entry adds a payload to the window.
@@ -60,7 +60,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     is_checked: bool = False  # False unless the model log and two of each witness quorum replied.
     # The base versions of the window's releases that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
-    arrival_time: int | None = None  # When the shard stored the window's last release.
+    arrival_time: int | None = None  # When a shard first stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
     log_format: int | msgspec.UnsetType = msgspec.UNSET  # Omitted unless the shard reports it.
@@ -69,6 +69,9 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
+    # If no query was due for the requested window: the Sunday before it, which the other fields describe.
+    window: datetime.date | msgspec.UnsetType = msgspec.UNSET
+    late_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Weekly ones that this Sunday still lacks.
 
 
 class ArrivalSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -80,7 +83,8 @@ class ArrivalSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
-    """Return nearest-rank percentiles, or None if no site has an arrival time."""
+    """Return nearest-rank percentiles, or None if no site has an arrival time. They cover one window."""
+    sites = [site for site in sites if site.window is msgspec.UNSET and site.query_count] or sites
     arrivals = sorted(
         (site.arrival_time, site.site)
         for site in sites
@@ -110,23 +114,24 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
         reads = [site_reads[slot] for slot in slots]
-        request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
-        call = Call(vendor.READ_WINDOW_STATUS, request, None)
-        headers = dict.fromkeys((vendor.LOG_FORMATS_HEADER, vendor.NEXT_PLANS_HEADER), "1")
-        call.request = replace(call.request, headers={**call.request.headers, **headers})
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
                 raise location_errors[slots[0]]
             group = ShardClient(session.http, session.get_shard_urls(mirror))
             head_reader = HeadReader(group, witnesses, timeout_seconds)
             await head_reader.fetch_heads(reads)
-            statuses = (await group.send_call(call, timeout_seconds)).sites
+            origins = [read.enrolment.origin for read in reads]
+            site_windows = await fetch_site_windows(session, mirror, origins, window)
             # A restore between the two requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
-                [read for index, read in enumerate(reads) if statuses[index].state not in _FINAL_STATES]
+                [
+                    read
+                    for read, site_window in zip(reads, site_windows, strict=True)
+                    if site_window.status.state not in _FINAL_STATES
+                ]
             )
             sites = []
-            for read, status in zip(reads, statuses, strict=True):
+            for read, (status_window, status, late_queries) in zip(reads, site_windows, strict=True):
                 fields = asdict(status)
                 file_refusal = fields.pop("file_refusal") or None
                 versions = fields.pop("base_versions") or ()
@@ -135,6 +140,8 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     shard=mirror.shard,
                     undelivered_count=read.undelivered_count,
                     unavailable_reason=read.unavailable_reason or file_refusal,
+                    window=msgspec.UNSET if status_window == window else status_window,
+                    late_queries=late_queries or msgspec.UNSET,
                     **fields,
                 )
                 if site.state == "removed":
@@ -165,7 +172,9 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         )
     )
     return [
-        replace(site, state="removed", unavailable_reason=None) if site.site in removed_sites else site
+        replace(site, state="removed", unavailable_reason=None, late_queries=msgspec.UNSET)
+        if site.site in removed_sites
+        else site
         for site in sorted((site for batch in batches for site in batch), key=lambda site: site.site)
     ]
 

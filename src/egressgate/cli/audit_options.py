@@ -29,10 +29,17 @@ AllOption = Annotated[bool, typer.Option("--all", help="Print everything, not on
 @dataclass(frozen=True)
 class ReportOptions:
     since: Annotated[
-        datetime.date | None, _create_date_option("--since", "List releases of this date or later.")
+        datetime.date | None, _create_date_option("--since", "List releases of this window or later.")
     ] = None
     until: Annotated[
-        datetime.date | None, _create_date_option("--until", "List releases of this date or earlier.")
+        datetime.date | None, _create_date_option("--until", "List releases of this window or earlier.")
+    ] = None
+    sent_since: Annotated[
+        datetime.date | None, _create_date_option("--sent-since", "List what left on this UTC day or later.")
+    ] = None
+    sent_until: Annotated[
+        datetime.date | None,
+        _create_date_option("--sent-until", "List what left on this UTC day or earlier."),
     ] = None
     queries: Annotated[
         list[str] | None,
@@ -57,9 +64,13 @@ class ReportOptions:
             raise InputError("--inherited needs --model-version")
         if self.since and self.until and self.since > self.until:
             raise InputError(f"--since {self.since} is after --until {self.until}")
+        if self.sent_since and self.sent_until and self.sent_since > self.sent_until:
+            raise InputError(f"--sent-since {self.sent_since} is after --sent-until {self.sent_until}")
         selection = ReleaseFilter(
             first_window=self.since or datetime.date.min,
             last_window=self.until or datetime.date.max,
+            first_sent_date=self.sent_since or datetime.date.min,
+            last_sent_date=self.sent_until or datetime.date.max,
             queries=frozenset(query.strip().lower() for query in self.queries or ()),
             model_version=self.model_version,
             includes_inherited=self.includes_inherited,

@@ -51,12 +51,14 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
     origin = formatting.describe_supplied_weights(report, version)
     if version is not None and report.get_version(version) is None:
         origin = f"version {version} is not in the verified model log"
+    other_windows = formatting.describe_other_windows(report, selection)
     answers = [
         *([("Selection", conditions)] if conditions else []),
+        *([("", other_windows)] if other_windows else []),
         *([("Origin", origin)] if origin else []),
         ("What left", _describe_releases(releases, is_complete, is_selection=conditions is not None)),
         *([("Files", _describe_files(report))] if report.payload_file_count else []),
-        ("When", _describe_times(releases, is_complete)),
+        ("When", _describe_times(releases, is_complete, is_selection=conditions is not None)),
         *_list_budget_answers(report),
         ("Models", _describe_models(report, releases, is_complete)),
         *_list_erasure_answers(report, has_all_rows),
@@ -192,12 +194,14 @@ def _describe_releases(releases: list[ReleaseRow], is_complete: bool, is_selecti
     return "; ".join([text, *formatting.list_undelivered_counts(releases)])
 
 
-def _describe_times(releases: list[ReleaseRow], is_complete: bool) -> str:
+def _describe_times(releases: list[ReleaseRow], is_complete: bool, is_selection: bool) -> str:
     if times := [row.delivered_at for row in releases if row.delivered_at is not None]:
         text = f"delivered from {format_time(min(times))} to {format_time(max(times))} UTC"
         undated_count = sum(row.delivery == "delivered" for row in releases) - len(times)
         return text + (f"; unknown for {format_count(undated_count, 'release')}" if undated_count else "")
-    return "never" if is_complete and not releases else "unknown"
+    if releases or not is_complete:
+        return "unknown"
+    return "no release is selected" if is_selection else "never"
 
 
 def _describe_cap_use(period: PeriodRow) -> str:

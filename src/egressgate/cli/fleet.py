@@ -25,6 +25,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import InputError, UnavailableError, VerificationError
+from egressgate.ledger.cadence import find_last_sunday
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS
 from egressgate.ledger.period import convert_to_date
 from egressgate.transport.config import load_config
@@ -67,6 +68,13 @@ def show_status(
     )
     counts = Counter(site.state for site in sites)
     summary = ", ".join(f"{count} {state}" for state, count in counts.most_common()) or "no site is enrolled"
+    if late_count := sum(bool(site.late_queries) for site in sites):
+        summary += f"; {late_count} late with a weekly release"
+    sunday = find_last_sunday(window)
+    if weekly_count := sum(site.window == sunday for site in sites):
+        summary += (
+            f". No query was due at {weekly_count} of them, whose rows show the week that ended on {sunday}"
+        )
     header = ("SITE", "SHARD", "STATE", "RELEASES", "ARRIVAL (UTC)", "LAST DELIVERY (UTC)", "LOG FORMAT")
     arrivals = summarize_arrivals(sites)
     parts = [
@@ -75,6 +83,11 @@ def show_status(
             _describe_incomplete_site(site)
             for site in sites
             if site.state in _INCOMPLETE_STATES or site.unavailable_reason
+        ),
+        "\n".join(
+            f"{site.site} is late: the week that ended on {sunday} lacks {', '.join(site.late_queries)}."
+            for site in sites
+            if site.late_queries and not site.window
         ),
         _describe_arrivals(arrivals) if arrivals else "",
         f"{window}: {summary}",
@@ -90,8 +103,8 @@ def show_status(
     for site in sites:
         for version in site.unknown_base_versions:
             print_progress(
-                f"warning: a release of {site.site} for {window} names base version {version}, which does "
-                "not exist; a merge excludes its updates as stale"
+                f"warning: a release of {site.site} for {site.window or window} names base version "
+                f"{version}, which does not exist; a merge excludes its updates as stale"
             )
     if conflicting := [site.site for site in sites if site.conflicts]:
         raise VerificationError(

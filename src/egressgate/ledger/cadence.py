@@ -27,6 +27,15 @@ def list_due_names(plan: Plan, window: datetime.date) -> list[str]:
     return [query.name for query in plan.queries if is_due(query.cadence, window)]
 
 
+def list_weekly_names(plan: Plan) -> list[str]:
+    return [query.name for query in plan.queries if query.cadence == "week"]
+
+
+def find_last_sunday(day: datetime.date) -> datetime.date:
+    """Return the newest Sunday up to `day`."""
+    return day - datetime.timedelta(days=day.isoweekday() % WEEK_DAY_COUNT)
+
+
 def describe_cadence_error(query: str, window: datetime.date) -> str:
     return f"query {query} is weekly, so its window must be a Sunday, and {window} is not"
 

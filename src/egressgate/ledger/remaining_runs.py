@@ -3,7 +3,13 @@
 import functools
 from typing import Literal
 
-from egressgate.ledger.cadence import RunCounts, count_period_runs
+from egressgate.ledger.cadence import (
+    WEEK_DAY_COUNT,
+    RunCounts,
+    count_period_runs,
+    find_last_sunday,
+    list_weekly_names,
+)
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds, convert_to_date, convert_to_days
 from egressgate.ledger.run_sequence import Resource, RunSequence
 from egressgate.ledger.schedule import Schedule, compute_schedule
@@ -62,7 +68,7 @@ def count_later_daily_runs(ledger: SiteLedger, time_seconds: int, cap: Cap, full
 
 
 def find_weekly_cap(ledger: SiteLedger, time_seconds: int) -> Cap | None:
-    """Return a cap that refuses the next Sunday's run, if every cap still admits the daily queries."""
+    """Return a cap that refuses the next or the last Sunday's run, if all admit the daily queries."""
     if (schedule := ledger.get_schedule()) is None:
         return None
     runs, run_counts = (
@@ -78,15 +84,22 @@ def find_weekly_cap(ledger: SiteLedger, time_seconds: int) -> Cap | None:
 
     if not all(count_later_daily_runs(ledger, time_seconds, cap, 0) for cap in list_caps(0)):
         return None
-    return next(
-        (
-            cap
-            for cap in list_caps(runs.first_sunday_index)
-            if run_counts[cap] == runs.first_sunday_index
-            and count_later_daily_runs(ledger, time_seconds, cap, run_counts[cap])
-        ),
-        None,
-    )
+    sunday_index = runs.first_sunday_index
+    caps = list_caps(sunday_index) if (weekly_names := list_weekly_names(schedule.plan)) else []
+    if refusing_cap := next((cap for cap in caps if run_counts[cap] <= sunday_index), None):
+        return refusing_cap
+    # The next Sunday may belong to a new period, while the last one stays refused in this one.
+    last_run_seconds = runs.compute_run_day(sunday_index - WEEK_DAY_COUNT) * SECONDS_PER_DAY
+    last_sunday = find_last_sunday(convert_to_date(last_run_seconds))
+    if ledger.period is None or last_run_seconds < ledger.period.start:
+        return None
+    unreleased_charges = [
+        schedule.charges[name] for name in weekly_names if not ledger.is_released(last_sunday, name)
+    ]
+    for cap, (resource, limit) in _list_limits(ledger, schedule).items():
+        if cap in list_caps(0) and sum(getattr(charge, resource) for charge in unreleased_charges) > limit:
+            return cap
+    return None
 
 
 def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:

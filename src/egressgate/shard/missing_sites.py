@@ -1,4 +1,4 @@
-"""Counts the sites whose nightly delivery is overdue, for the alert `EgressgateSitesMissing`."""
+"""Counts the sites whose nightly or weekly delivery is overdue, for the alert `EgressgateSitesMissing`."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,9 @@ import datetime
 import logging
 
 from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.ledger.cadence import find_last_sunday, list_weekly_names
 from egressgate.ledger.period import convert_to_date
+from egressgate.privacy.plan import decode_plan
 from egressgate.shard.removed_sites import find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
@@ -14,6 +16,7 @@ from egressgate.shard.site_status import build_window_status
 COUNT_INTERVAL_SECONDS = 300
 # Each site chooses its own send time, so its delivery is due a day after its previous one.
 OVERDUE_SECONDS = 26 * 3600
+_UNEXPLAINED_STATES = ("missing", "partial")
 
 logger = logging.getLogger(__name__)
 
@@ -50,17 +53,42 @@ class MissingSiteCounter:
         enrolled_mirror = snapshot.chain.enrolment.mirror if snapshot.chain else None
         if enrolled_mirror is not None and enrolled_mirror.shard != replica.settings.shard:
             return False  # The site has moved.
+        if find_site_removal(replica, key):
+            return False
         window, previous_window = (convert_to_date(now_seconds) - datetime.timedelta(days) for days in (1, 2))
+        encoded_plan = mirrors[-1].ledger.advance_time(now_seconds).plan if mirrors else None
+        plan = decode_plan(encoded_plan) if encoded_plan else None
+        weekly_names = list_weekly_names(plan) if plan else []
 
         def has_release(window: datetime.date) -> bool:
             return any(window.toordinal() in mirror.ledger.released_queries for mirror in mirrors)
 
+        def has_weekly_releases(sunday: datetime.date) -> bool:
+            return all(
+                any(each.ledger.is_released(sunday, name) for each in mirrors) for name in weekly_names
+            )
+
         async def is_missing(window: datetime.date) -> bool:
             return (await build_window_status(replica, snapshot, window)).state == "missing"
 
-        if has_release(window) or find_site_removal(replica, key):
-            return False
-        is_due = all(now_seconds - mirror.receipt_time > OVERDUE_SECONDS for mirror in mirrors)
-        if not is_due and not has_release(previous_window):
-            is_due = await is_missing(previous_window)
-        return is_due and await is_missing(window)
+        async def is_day_overdue() -> bool:
+            if has_release(window) or (plan is not None and len(weekly_names) == len(plan.queries)):
+                return False
+            is_due = all(now_seconds - mirror.receipt_time > OVERDUE_SECONDS for mirror in mirrors)
+            if not is_due and not has_release(previous_window):
+                is_due = await is_missing(previous_window)
+            return is_due and await is_missing(window)
+
+        async def is_week_overdue() -> bool:
+            """A week is overdue from the end of the following Monday, until the next week arrives."""
+            sunday = find_last_sunday(previous_window)
+            if has_weekly_releases(sunday) or has_weekly_releases(find_last_sunday(window)):
+                return False
+            status = await build_window_status(replica, snapshot, sunday)
+            if status.state not in _UNEXPLAINED_STATES or set(weekly_names).isdisjoint(
+                status.missing_queries
+            ):
+                return False
+            return not mirrors[-1].ledger.is_paused and not mirrors[-1].ledger.is_closed
+
+        return await is_day_overdue() or await is_week_overdue()

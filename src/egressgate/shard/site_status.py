@@ -20,7 +20,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.erasure import combine_erasure_policies
-from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.log_state import Leaf, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
@@ -48,7 +48,7 @@ class _Releases(NamedTuple):
     """Those of one window, in log order."""
 
     plan_digests: list[str]
-    arrival_times: dict[str, int]  # Those of the receipts, by query name.
+    arrival_times: dict[str, int | None]  # By query name. None if a former shard was the first to get it.
     outstanding_queries: list[str]
     lost_queries: list[str]
     erased_queries: list[str]  # Nothing shows that their payloads arrived before.
@@ -112,7 +112,7 @@ async def build_window_status(
         next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else msgspec.UNSET,
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
         last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
-        arrival_time=max(arrivals.values(), default=None),
+        arrival_time=max(filter(None, arrivals.values()), default=None),
         missing_queries=[
             name for name in missing if name not in incomplete_queries and state != "not-joined"
         ],
@@ -147,6 +147,9 @@ class _SiteHistory:
         self._start_seconds = (window - convert_to_date(0)).days * SECONDS_PER_DAY
         self._night_end_seconds = self._start_seconds + 2 * SECONDS_PER_DAY
         self._replayed_ledgers: dict[tuple[str, int], SiteLedger] = {}  # By origin and size.
+        self._epoch_ranges: dict[
+            str, tuple[int, int, int]
+        ] = {}  # By origin: a start, an end and their epoch.
 
     async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
         """A release has arrived once a majority holds its payload and every earlier one."""
@@ -172,12 +175,35 @@ class _SiteHistory:
                         elif entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
                             releases.lost_queries.append(entry.query)
                         elif leaf_index < sizes[mirror.origin].majority:
-                            releases.arrival_times[entry.query] = record.time
+                            is_copy = await self._was_logged_for_other_shard(mirror, leaf_index)
+                            releases.arrival_times[entry.query] = None if is_copy else record.time
                         else:
                             releases.outstanding_queries.append(entry.query)
                         pending.discard(entry.query)
                 index = record.start + len(record.leaves)
         return releases
+
+    async def _was_logged_for_other_shard(self, mirror: SiteMirror, index: int) -> bool:
+        """Return whether the roster in force at leaf `index` names another shard than this one."""
+        chain, shard = mirror.ledger.chain, self._replica.settings.shard
+        if all(each.shard == shard for each in chain.list_mirrors()):
+            return False
+        start, end, epoch = self._epoch_ranges.get(mirror.origin, (0, 0, 0))
+        if not start <= index < end:
+            end, epoch = await self._find_epoch_end(mirror, index)
+            self._epoch_ranges[mirror.origin] = index, end, epoch
+        return (named_mirror := chain.rosters[epoch].mirror) is not None and named_mirror.shard != shard
+
+    async def _find_epoch_end(self, mirror: SiteMirror, start: int) -> tuple[int, int]:
+        """Return the index of the next roster entry, or the log's size, and the epoch at `start`."""
+        chain, index = mirror.ledger.chain, start
+        async with contextlib.aclosing(self._iterate_leaves(mirror, start, mirror.ledger.size)) as pages:
+            async for leaves in pages:
+                for leaf in leaves:
+                    if isinstance(entry := SiteLedger.decode_entry(leaf.entry), RosterEntry):
+                        return index, chain.notes.index(entry.roster) - 1
+                    index += 1
+        return index, chain.roster.epoch
 
     async def _may_lack_payload(
         self, key: str, mirror: SiteMirror, record: MirrorLeaves, entry: ReleaseEntry

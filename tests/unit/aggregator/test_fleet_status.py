@@ -130,7 +130,7 @@ async def test_log_format_is_shown_for_each_site_that_has_joined(vendor: Simulat
     await vendor.deliver_log(vendor.sites[0])
     await vendor.deliver_log(vendor.sites[1].activate_format())
     sites = await fetch_fleet_status(vendor.session, START_DATE)
-    assert [site.log_format for site in sites] == [1, 3, msgspec.UNSET]
+    assert [site.log_format for site in sites] == [1, 4, msgspec.UNSET]
 
 
 def test_arrival_percentiles_cover_only_complete_nights() -> None:

@@ -147,7 +147,7 @@ def test_page_states_the_verdict_and_draws_each_period_below_its_cap(
     assert all(term in page.read_text("terms") for term in ("Window", "Delta", "Rho"))
     spend_heights, cap_heights = (
         page.browser.evaluate(
-            f"Array.from(document.querySelectorAll('svg .{name}'), (item) => item.getBBox().height)"
+            f"Array.from(document.querySelectorAll('svg.wide .{name}'), (item) => item.getBBox().height)"
         )
         for name in ("spend", "pace")
     )

@@ -175,6 +175,13 @@ def describe_budget(log: SiteCopy) -> Budget | None:
     if (lifetime_run_count := count_lifetime_runs(ledger, next_run_seconds)) == 0:
         cap, run_counts["lifetime"], is_covered = "lifetime", 0, False
     has_no_date = is_covered or (run_counts[cap] > 0 and (ledger.is_paused or ledger.is_closed))
+    daily_run_count = (
+        0 if is_covered else count_later_daily_runs(ledger, next_run_seconds, cap, run_counts[cap])
+    )
+    daily_end_seconds = runs.compute_run_day(run_counts[cap] + daily_run_count) * SECONDS_PER_DAY
+    has_daily_date = (
+        daily_run_count > 0 and daily_end_seconds < period.end and not (ledger.is_paused or ledger.is_closed)
+    )
     return Budget(
         is_paused=ledger.is_paused,
         is_closed=ledger.is_closed,
@@ -189,9 +196,8 @@ def describe_budget(log: SiteCopy) -> Budget | None:
         exhausted_cap=None if is_covered else cap,
         lifetime_run_count=lifetime_run_count,
         run_cadence=runs.cadence,
-        later_daily_run_count=0
-        if is_covered
-        else count_later_daily_runs(ledger, next_run_seconds, cap, run_counts[cap]),
+        later_daily_run_count=daily_run_count,
+        daily_exhausted_on=convert_to_date(daily_end_seconds) if has_daily_date else None,
     )
 
 

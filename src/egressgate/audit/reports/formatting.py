@@ -132,6 +132,14 @@ def describe_supplied_weights(report: AuditReport, version: int | None) -> str |
     )
 
 
+def describe_other_windows(report: AuditReport, selection: ReleaseFilter) -> str | None:
+    """A window is sent on the next day, so the windows of a period are not the releases that left in it."""
+    if not (release_count := selection.count_sent_in_window_range(report)):
+        return None
+    releases = format_count(release_count, "release")
+    return f"{releases} of other windows left on these days; --sent-since and --sent-until select by that day"
+
+
 def describe_cap(period: PeriodRow) -> str:
     """Return the epsilon of which `period.used_ratio` is a share."""
     text = format_epsilon(period.cap_epsilon) + " or more" * period.is_lower_bound
@@ -176,6 +184,8 @@ def describe_forecast(report: AuditReport) -> str | None:
             f"from {budget.exhausted_on}, {CAP_NAMES[cap]} has no room for the weekly queries, "
             f"and the daily ones continue for up to {daily_runs} at this period's charges"
         )
+        if budget.daily_exhausted_on is not None:
+            text += f" (they stop on {budget.daily_exhausted_on})"
     elif cap == "lifetime" and not is_lifetime_final:
         text = f"{runs} at this period's charges"
     elif budget.exhausted_on is None:

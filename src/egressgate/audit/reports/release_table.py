@@ -85,7 +85,8 @@ def build_release_table(
             for query in [plans[plan_sha256].get_query(name)]
         ],
         "versions": [
-            {"parent": row.parent_version, "suppliedIn": row.supplied_in_version} for row in report.versions
+            {"label": row.label, "parent": row.parent_version, "suppliedIn": row.supplied_in_version}
+            for row in report.versions
         ],
     }
 

@@ -1,5 +1,6 @@
 """The audit report: what left, when, under what budget, and which model versions used it."""
 
+import dataclasses
 import datetime
 from dataclasses import dataclass
 from typing import Literal
@@ -153,6 +154,9 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     run_cadence: Cadence = "day"  # "week" if the plan has no daily query.
     # If `exhausted_cap` refuses a Sunday's run first: the further runs that it admits of the daily queries.
     later_daily_run_count: int = 0
+    daily_exhausted_on: datetime.date | None = (
+        None  # The day on which it refuses those too, if in this period.
+    )
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
@@ -236,6 +240,9 @@ class ReleaseFilter:
 
     first_window: datetime.date = datetime.date.min
     last_window: datetime.date = datetime.date.max
+    # The UTC days on which a release left. One without a known time is selected if it may have left then.
+    first_sent_date: datetime.date = datetime.date.min
+    last_sent_date: datetime.date = datetime.date.max
     queries: frozenset[str] = frozenset()  # Empty means every query.
     model_version: int | None = None
     includes_inherited: bool = False  # Also select what `model_version` inherits, or may inherit.
@@ -248,8 +255,8 @@ class ReleaseFilter:
         releases = [
             row
             for row in report.releases
-            if self.first_window <= row.window
-            and (row.first_window or row.window) <= self.last_window
+            if self._overlaps_windows(row)
+            and self._may_have_left_in_range(report, row)
             and (not self.queries or row.query in self.queries)
             and (
                 self.model_version is None
@@ -258,6 +265,32 @@ class ReleaseFilter:
             )
         ]
         return msgspec.structs.replace(report, releases=releases)
+
+    def _may_have_left_in_range(self, report: AuditReport, row: ReleaseRow) -> bool:
+        if row.delivered_at is not None:
+            return self.first_sent_date <= row.delivered_at.date() <= self.last_sent_date
+        reader = report.get_version(row.model_version)  # A release left before a version merged it.
+        last_date = max(reader.logged_at, row.logged_at).date() if reader else datetime.date.max
+        return row.logged_at.date() <= self.last_sent_date and self.first_sent_date <= last_date
+
+    def count_sent_in_window_range(self, report: AuditReport) -> int:
+        """Return how many releases left on the days of the window range, and are of other windows."""
+        if (self.first_window, self.last_window) == (datetime.date.min, datetime.date.max):
+            return 0
+        by_sent_date = dataclasses.replace(
+            self,
+            first_window=datetime.date.min,
+            last_window=datetime.date.max,
+            first_sent_date=max(self.first_window, self.first_sent_date),
+            last_sent_date=min(self.last_window, self.last_sent_date),
+        )
+        return sum(
+            row.delivered_at is not None and not self._overlaps_windows(row)
+            for row in by_sent_date.filter_report(report).releases
+        )
+
+    def _overlaps_windows(self, row: ReleaseRow) -> bool:
+        return self.first_window <= row.window and (row.first_window or row.window) <= self.last_window
 
     def is_complete(self, report: AuditReport) -> bool:
         """Return whether `filter_report` is known to list every release that meets the conditions."""
@@ -274,6 +307,8 @@ class ReleaseFilter:
         conditions = [
             self.first_window != datetime.date.min and f"windows from {self.first_window}",
             self.last_window != datetime.date.max and f"windows up to {self.last_window}",
+            self.first_sent_date != datetime.date.min and f"sent from {self.first_sent_date}",
+            self.last_sent_date != datetime.date.max and f"sent up to {self.last_sent_date}",
             self.queries and f"query {' or '.join(sorted(self.queries))}",
             self.model_version is not None and f"{relation} version {self.model_version}",
         ]

@@ -53,7 +53,7 @@ STATUSES.sort((first, second) => second.length - first.length); // One may start
 // A status is matched whole, and `not` stays with its word, so that no term finds its own opposite.
 const TERM_PATTERN = new RegExp(
   String.raw`(?:((?:index|window|logged|delivered|version|merged by|excluded from)(?=(?: version)? ?:? ?\d)|plan(?= [0-9a-f]{4})|(?:query|status)(?= \S))(?: version(?= \d))? ?:? ?)?` +
-    String.raw`((?:${STATUSES.join("|")})(?!\S)|\d{4}-[\d-]+ to \d{4}-[\d-]+|(?:not )?\S+)(?: yet\b)?`,
+    String.raw`((?:${STATUSES.join("|")})(?!\S)|\d{4}-[\d-]+ to \d{4}-[\d-]+|(?:not )?\S+)(?: (?:yet|later)\b)?`,
   "g",
 );
 
@@ -74,6 +74,47 @@ function parseVersionTerm(version) {
   return { describe, test: getRelation };
 }
 
+const createTimeTerm = (field, text, note = "") =>
+  createTerm(`${field} ${text}${note}`, (each) => /^\d/.test(each[field]) && overlapsDays(each[field], text));
+
+// A bare date is a window. If no release has that window, it is the day of a delivery or of an entry.
+function parseDateTerm(text, isBare) {
+  const windowTerm = createTerm(`window ${text}`, (each) => overlapsDays(each.day, text));
+  const timeTerms = isBare ? ["delivered", "logged"].map((field) => createTimeTerm(field, text, " (no release has that window)")) : [];
+  return [windowTerm, ...timeTerms].find((term) => releases.some(term.test)) ?? windowTerm;
+}
+
+// A word of a status finds it, unless the status negates that word.
+function parseStatusWord(text) {
+  const isNegated = text.startsWith("not "), word = text.replace(/^not /, "");
+  const statuses = STATUSES.filter((status) => status.split(/,? (?:no|not|never) /)[0].split(" ").includes(word) && !/^(no|not|never) /.test(status));
+  if (!statuses.length || STATUSES.includes(word)) return null;
+  const description = `${isNegated ? "no " : ""}status ${statuses.join(" or ")}`;
+  return createTerm(description, (each) => statuses.some((status) => each.statuses.includes(status)) !== isNegated);
+}
+
+const normalizeText = (text) => text.toLowerCase().replace(/\s+/g, " ");
+const VERSION_NUMBERS = new Map(table.versions.map(({ label }, index) => [normalizeText(label).trim(), index + 1]));
+const LABELS = [...VERSION_NUMBERS.keys()].filter(Boolean).sort((first, second) => second.length - first.length);
+const LABEL_PATTERN = new RegExp(
+  String.raw`(?<!\S)((?:index|window|logged|delivered|query|status|plan|version|merged by|excluded from) ?:? ?)?(` +
+    (LABELS.map((label) => label.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|") || "(?!)") + String.raw`)(?!\S)`,
+  "g",
+);
+
+// Rewrites "model version 2", "model 2" and a version's label as "version 2". Any other meaning of a label wins.
+function normalizeVersions(text) {
+  return text
+    .replace(/(?<!\S|query )model(?: version\b| (?=\d+(?!\S)))/g, "version ")
+    .replace(/ +/g, " ")
+    .replace(LABEL_PATTERN, (match, field = "", label) => {
+      const version = VERSION_NUMBERS.get(label);
+      if (/^(version|merged by|excluded from)/.test(field)) return /^\d+$/.test(label) ? match : `${field}${version}`;
+      const hasOtherMeaning = field || Array.from(label.matchAll(TERM_PATTERN), parseTerm).every((term) => !term.isSubstring && releases.some(term.test));
+      return hasOtherMeaning ? match : `version ${version}`;
+    });
+}
+
 function parseTerm([, field, text]) {
   if (field === "query") return createQueryTerm(text);
   if (field === "plan") return createTerm(`plan ${text}`, (each) => each.charge.plan.startsWith(text));
@@ -85,10 +126,8 @@ function parseTerm([, field, text]) {
   if (STATUSES.includes(text)) return createStatusTerm(text);
   const isNumber = /^\d{1,7}$/.test(text);
   if (field === "version" && isNumber) return parseVersionTerm(Number(text));
-  if (field === "logged" || field === "delivered") {
-    return createTerm(`${field} ${text}`, (each) => /^\d/.test(each[field]) && overlapsDays(each[field], text));
-  }
-  if (field === "window" || /^\d{4}-[\d-]*( to |$)/.test(text)) return createTerm(`window ${text}`, (each) => overlapsDays(each.day, text));
+  if (field === "logged" || field === "delivered") return createTimeTerm(field, text);
+  if (field === "window" || /^\d{4}-[\d-]*( to |$)/.test(text)) return parseDateTerm(text, !field);
   if (!field && table.charges.some((charge) => charge.query === text)) return createQueryTerm(text);
   if (field === "index" || isNumber || /^\d+\/\d+$/.test(text)) {
     return createTerm(`index ${text}`, (each) => each.index === text || each.index.endsWith(`/${text}`));
@@ -98,13 +137,14 @@ function parseTerm([, field, text]) {
   }
   const hasReason = (release) => String(release.usage).endsWith(`: ${text}`);
   if (releases.some(hasReason)) return createTerm(`exclusion reason ${text}`, hasReason);
-  return createTerm(`a query name that contains “${text}”`, (each) => each.charge.query.includes(text));
+  const substringTerm = createTerm(`a query name that contains “${text}”`, (each) => each.charge.query.includes(text));
+  return parseStatusWord(text) ?? { ...substringTerm, isSubstring: true };
 }
 
 const isMerged = (release) => typeof release.usage === "number";
 
 function applySearch() {
-  const text = getElement("search").value.toLowerCase().replace(/\s+/g, " ");
+  const text = normalizeVersions(normalizeText(getElement("search").value));
   const terms = [
     ...Object.keys(FILTERS).filter((id) => getElement(id).value).map((id) => FILTERS[id](getElement(id).value)),
     ...Array.from(text.matchAll(TERM_PATTERN), parseTerm),
