@@ -21,6 +21,7 @@ from egressgate.modellog.config import ModelLogConfig
 from egressgate.node import highest_serial
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.token_key import TokenKeyConfig
+from egressgate.releaser.accumulator.config import AccumulatorConfig, TrainerConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
 from egressgate.transport.rpc import Endpoint
@@ -83,6 +84,8 @@ def test_configuration_page_names_every_key():
         ShardConfig,
         WitnessConfig,
         ReleaserConfig,
+        AccumulatorConfig,
+        TrainerConfig,
         AuditorConfig,
         OwnerConfig,
         OperatorConfig,

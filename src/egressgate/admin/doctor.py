@@ -24,7 +24,13 @@ from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
 from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
-from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, RELEASER_CONFIG_FILE_NAME, load_site_record
+from egressgate.provision.site import (
+    AUDITOR_CONFIG_FILE_NAME,
+    RELEASER_CONFIG_FILE_NAME,
+    TRAINER_CONFIG_FILE_NAME,
+    load_site_record,
+)
+from egressgate.releaser.accumulator.config import AccumulatorConfig, TrainerConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, load_config, parse_address
 from egressgate.transport.group_client import GroupClient
@@ -71,6 +77,8 @@ class _SiteOrNodeConfig(msgspec.Struct):
 
     archive_directory: str | None = None
     bootstrap_file: str | None = None
+    unit_hash_key_file: str | None = None
+    accumulator_url: str | None = None
     listen: str | None = None
     state_directory: str | None = None
 
@@ -175,6 +183,10 @@ def diagnose_config(config_file: Path) -> Diagnosis:
         findings = _examine_site(config_file)
     elif keys.bootstrap_file is not None:
         findings = _examine_replica(load_config(config_file, GateConfig))
+    elif keys.unit_hash_key_file is not None:
+        findings = _examine_accumulator(load_config(config_file, AccumulatorConfig))
+    elif keys.accumulator_url is not None:
+        findings = _examine_trainer(load_config(config_file, TrainerConfig))
     elif keys.listen is not None:
         findings = _examine_witness(load_config(config_file, WitnessConfig))
     elif keys.state_directory is not None:
@@ -221,6 +233,41 @@ def _examine_site(owner_config_file: Path) -> _Findings:
         if isinstance(config, WitnessConfig):
             findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
             findings.add_shard_destinations(SITE_WITNESS_SOURCE, chain)
+    for node in layout_nodes:
+        if node.role == "accumulator":
+            config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
+            findings.not_checked += [config_name, TRAINER_CONFIG_FILE_NAME]
+            findings.checks += [
+                asyncio.run(doctor_checks.check_served_certificate(owner.config.tls, node.url)),
+                _compare_unit_settings(load_config(directory / config_name, AccumulatorConfig), releaser),
+            ]
+    return findings
+
+
+def _compare_unit_settings(accumulator: AccumulatorConfig, releaser: ReleaserConfig) -> Check:
+    for key in ("summed_tables", "unit_type", "unit_pattern", "unit_matching", "unit_register"):
+        if getattr(accumulator, key) != getattr(releaser, key):
+            detail = f"its {key} differs from that of releaser.toml; run `site add-accumulator` again"
+            return Check("settings", accumulator.name, "failed", detail)
+    return Check("settings", accumulator.name, "ok", "has the tables and unit settings of releaser.toml")
+
+
+def _examine_accumulator(config: AccumulatorConfig) -> _Findings:
+    findings = _Findings()
+    findings.checks += [
+        doctor_checks.check_certificate_file(config.tls),
+        asyncio.run(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}")),
+        *(asyncio.run(doctor_checks.check_served_certificate(config.tls, url)) for url in config.gate_urls),
+    ]
+    return findings
+
+
+def _examine_trainer(config: TrainerConfig) -> _Findings:
+    findings = _Findings()
+    findings.checks += [
+        doctor_checks.check_certificate_file(config.tls),
+        asyncio.run(doctor_checks.check_served_certificate(config.tls, config.accumulator_url.rstrip("/"))),
+    ]
     return findings
 
 

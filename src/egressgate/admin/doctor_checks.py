@@ -39,7 +39,7 @@ Status = Literal["ok", "warning", "failed"]
 
 
 class Check(msgspec.Struct, frozen=True):
-    kind: Literal["certificate", "disk", "name", "peer", "gate", "outbound", "clock", "version"]
+    kind: Literal["certificate", "disk", "name", "peer", "gate", "outbound", "clock", "version", "settings"]
     subject: str
     status: Status
     detail: str

@@ -14,13 +14,14 @@ from egressgate.admin.retirement import NodeFilesConfig, check_retirement, get_r
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.audit.config import AuditorConfig
-from egressgate.errors import NotFoundError, RefusedError
+from egressgate.errors import InputError, NotFoundError, RefusedError
 from egressgate.gate.config import GateConfig
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock, read_json_file, write_json_file
 from egressgate.provision import site
 from egressgate.provision.layout import (
+    NODE_CONFIG_FILE_NAME,
     Address,
     NodeLayout,
     NodeRole,
@@ -29,6 +30,7 @@ from egressgate.provision.layout import (
     format_address,
 )
 from egressgate.provision.organisation import Organisation
+from egressgate.releaser.accumulator.config import AccumulatorConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
@@ -94,6 +96,10 @@ def move_node(
         # 1. Check the request, and that the old copy cannot run.
         organisation = RosterEditor(config_file).organisation
         old = _find_node(organisation.layout, name)
+        if old.role == "accumulator":
+            raise InputError(
+                "an accumulator has no data to move; run `site add-accumulator` with its new address"
+            )
         layout = _replace_address(organisation.layout, old.address, address)
         new = _find_node(layout, name)
         old_tls = load_config(organisation.get_config_file(old), NodeFilesConfig).tls
@@ -284,6 +290,7 @@ def _edit_site_clients(config_file: Path, editor: ConfigEditor, old: NodeLayout,
         (config_file, OwnerConfig),
         (directory / site.RELEASER_CONFIG_FILE_NAME, ReleaserConfig),
         (directory / site.AUDITOR_CONFIG_FILE_NAME, AuditorConfig),
+        (directory / "accumulator" / NODE_CONFIG_FILE_NAME, AccumulatorConfig),
     ):
         if path.exists():
             _edit_client_config(editor.open_document(path, config_type), old, new)

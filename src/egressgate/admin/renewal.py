@@ -5,6 +5,7 @@ from pathlib import Path
 from egressgate.errors import InputError
 from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
+from egressgate.releaser.accumulator.config import TRAINER_ROLE
 from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport import certificates
 from egressgate.transport.config import TlsConfig
@@ -65,6 +66,8 @@ def list_tls_configs(organisation: Organisation) -> list[TlsConfig]:
     """Return the TLS files of the current nodes and clients, without those of replaced replicas."""
     nodes = organisation.layout.list_nodes()
     names = [*(node.directory_name for node in nodes), *organisation.client_roles]
+    if any(node.role == "accumulator" for node in nodes):
+        names.append(TRAINER_ROLE)
     if any(node.public_url for node in nodes):
         names.append(BALANCER_NAME)
     return [tls for name in names for tls in organisation.list_tls_destinations(name, has_new_key=False)]

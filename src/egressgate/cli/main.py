@@ -51,6 +51,7 @@ COMMAND_SUMMARIES = {
     "gate": "Run or recover a site's gate.",
     "roster": "Rotate keys, replace a replica and change witnesses.",
     "releaser": "Release each completed day on a schedule.",
+    "accumulator": "Clip and sum trainers' rows as they arrive.",
     "witness": "Run a witness.",
     "aggregator": "Run a replica of an aggregator shard or the model log.",
 }

@@ -1,6 +1,7 @@
 """`egressgate policy`: the owner's budget and plan. Its other commands are in `policy_*.py`."""
 
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated
@@ -11,6 +12,7 @@ import typer
 from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.site_proposals import fetch_pending_proposals, require_shard_format
+from egressgate.admin.summed_changes import describe_restarted_tables
 from egressgate.api.log import Acknowledgement
 from egressgate.cli import policy_erasure, policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
@@ -250,12 +252,13 @@ def approve_plan(
                 f"announce {proposal_sha256} {plan_sha256}",
             )
 
+    notices = describe_restarted_tables(config, policy.ledger.plan, plan)
     acknowledgement, new_policy = _submit_change(
-        owner, policy, is_confirmed, LimitChange(plan=plan), log_exceptions
+        owner, policy, is_confirmed, LimitChange(plan=plan), log_exceptions, notices
     )
     result, text = describe_change(owner, acknowledgement, "The plan", new_policy.next_plan is not None)
     names, effects = _explain_exceptions(policy, proposal, plan)
-    result |= {"excepted_queries": names, "exception_effects": effects}
+    result |= {"excepted_queries": names, "exception_effects": effects, "notices": notices}
     print_result(
         result, "\n".join([text, *effects, *_describe_present_budget(owner, policy, new_policy)]), is_json
     )
@@ -308,6 +311,7 @@ def _submit_change(
     is_confirmed: bool,
     change: LimitChange,
     prepare_change: Callable[[], None] = lambda: None,
+    notices: Sequence[str] = (),
 ) -> tuple[Acknowledgement, Policy]:
     """Have the owner confirm how the change weakens `policy`, and log it unless it then weakens more."""
 
@@ -318,6 +322,8 @@ def _submit_change(
             raise ConflictError(" ".join([reason, *new_sentences, "Review that, and run this command again"]))
 
     if sentences := build_steps(policy.ledger, read_record(owner.archive), change).list_weakenings():
-        confirm_change(owner, sentences, is_confirmed, "weaken the policy in this way")
+        confirm_change(owner, [*sentences, *notices], is_confirmed, "weaken the policy in this way")
+    elif notices:
+        confirm_change(owner, list(notices), is_confirmed or not sys.stdin.isatty(), "change the plan")
     prepare_change()
     return owner.change_limits(change, check_steps)

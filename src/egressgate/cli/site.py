@@ -110,6 +110,43 @@ def join_site(
 
 
 @app.command(
+    "add-accumulator",
+    epilog=format_example(
+        f"egressgate site add-accumulator gpu0:7410 --directory /var/lib/outcomes {_CONFIG}"
+    ),
+)
+def add_accumulator(
+    address_text: Annotated[str, typer.Argument(metavar="HOST:PORT")],
+    location: Annotated[
+        str, typer.Option("--directory", metavar="DIRECTORY", help="Holds the days. It may be a store's URL.")
+    ],
+    config: ConfigOption,
+    table_names: Annotated[
+        list[str] | None,
+        typer.Option("--table", metavar="NAME", help="A summed table. It repeats. Default: gradients."),
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Create accumulator/node.toml and trainer.toml, and declare the summed tables in releaser.toml.
+
+    Run it again to move the accumulator, or after a change of the unit settings in releaser.toml.
+    """
+    from egressgate.admin import accumulator_setup
+    from egressgate.cluster.provisioning import update_topology
+
+    address = Address.parse_text(address_text)
+    setup = accumulator_setup.add_accumulator(config, address, location, table_names or ())
+    update_topology(config.parent, site.load_site_record(config.parent).layout)
+    lines = [
+        f"Copy {setup.node_config.parent} to {address.host}, and run `egressgate accumulator serve` there.",
+        f"Copy {setup.trainer_config} and {setup.trainer_config.with_suffix('')} to each trainer's machine.",
+        f"Copy {setup.releaser_config} to the releaser's machine, and restart `releaser serve`.",
+        f"Summed tables: {', '.join(setup.tables)}. The releaser no longer reads their ordinary files.",
+    ]
+    print_result(setup, "\n".join(lines), is_json)
+
+
+@app.command(
     "doctor",
     epilog=format_example(
         f"egressgate site doctor {_CONFIG}", "egressgate site doctor --config gate-0/node.toml"

@@ -33,6 +33,7 @@ _SERVERS: dict[Role, str] = {
     "witness": "egressgate.witness.server:serve_witness",
     "aggregator": "egressgate.shard.server:serve_shard",
     "model-log": "egressgate.modellog.server:serve_model_log",
+    "accumulator": "egressgate.releaser.accumulator.server:serve_accumulator",
 }
 
 

@@ -8,11 +8,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from egressgate.cluster.clock import get_shared_clock_file, set_clock_offset
-from egressgate.cluster.topology import TOPOLOGY_FILE_NAME, Node, Role, Topology
+from egressgate.cluster.topology import TOPOLOGY_FILE_NAME, Node, Role, Topology, load_topology
 from egressgate.errors import InputError
 from egressgate.ledger.commands import SetBudget
-from egressgate.owner.files import write_json_file
+from egressgate.owner.files import hold_lock, write_json_file
 from egressgate.privacy.plan import Plan
 from egressgate.provision.layout import (
     DATA_DIRECTORY_NAME,
@@ -33,6 +35,7 @@ _ROLES: dict[NodeRole, Role] = {
     "witness": "witness",
     "shard": "aggregator",
     "model-log": "model-log",
+    "accumulator": "accumulator",
 }
 
 
@@ -71,6 +74,23 @@ def provision_cluster(
     topology = Topology(nodes=tuple(nodes), options=dict(options or {}))
     write_json_file(directory / TOPOLOGY_FILE_NAME, topology)
     return topology
+
+
+def update_topology(organisation_directory: Path, layout: SiteLayout | VendorLayout) -> None:
+    """Replace the nodes of `layout`'s organisation in the topology file, if it belongs to a cluster."""
+    site = layout.name if isinstance(layout, SiteLayout) else None
+    path = organisation_directory.resolve()
+    directory = path.parent.parent if site else path.parent
+    if (
+        path == directory / (f"sites/{site}" if site else "vendor")
+        and (directory / TOPOLOGY_FILE_NAME).exists()
+    ):
+        with hold_lock(directory / "lock"):
+            topology = load_topology(directory)
+            first_index = next(index for index, node in enumerate(topology.nodes) if node.site == site)
+            nodes = [node for node in topology.nodes if node.site != site]
+            nodes[first_index:first_index] = list_topology_nodes(layout)
+            write_json_file(directory / TOPOLOGY_FILE_NAME, replace(topology, nodes=tuple(nodes)))
 
 
 def _join_site(

@@ -123,12 +123,14 @@ class GateService:
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
-        router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate"))
+        router.add_endpoint(
+            gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate", "accumulator")
+        )
         router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
         router.add_endpoint(READ_BUILD_INFO, self._get_build_info, (*site_roles, "gate"))
         router.add_endpoint(CHECK_STOP, lambda *_: log.check_stop(), ("gate",))
         router.add_endpoint(CONFIRM_COPY, lambda *_: log.confirm_copy(), ("gate",))
-        router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
+        router.add_endpoint(gate.GET_PLAN, self._get_plan, (*site_roles, "accumulator"))
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(
             ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)

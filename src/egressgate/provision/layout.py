@@ -28,7 +28,7 @@ _PUBLIC_URL_PATTERN = re.compile(
 )
 _MAX_PUBLIC_URL_LENGTH = 180  # Leaves room for a node's name in a roster's `Url`.
 
-NodeRole = Literal["gate", "witness", "shard", "model-log"]
+NodeRole = Literal["gate", "witness", "shard", "model-log", "accumulator"]
 
 
 def format_address(host: str, port: int) -> str:
@@ -106,10 +106,11 @@ class NodeLayout:
         return self.address.url if self.public_url is None else f"{self.public_url}/{self.name}"
 
 
-class SiteLayout(Config, frozen=True, kw_only=True):
+class SiteLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     replicas: tuple[Address, ...]
     witness: Address | None = None  # The customer's own witness, which must cosign every checkpoint.
+    accumulator: Address | None = None
     settings: NodeSettings = NodeSettings()
 
     def __post_init__(self) -> None:
@@ -130,8 +131,14 @@ class SiteLayout(Config, frozen=True, kw_only=True):
             return None
         return NodeLayout(f"{self.name}-witness", "witness", "witness", self.witness)
 
+    def list_accumulators(self) -> list[NodeLayout]:
+        """Return at most one node."""
+        if self.accumulator is None:
+            return []
+        return [NodeLayout(f"{self.name}-accumulator", "accumulator", "accumulator", self.accumulator)]
+
     def list_nodes(self) -> list[NodeLayout]:
-        return [*self.list_replicas(), *filter(None, [self.get_witness()])]
+        return [*self.list_replicas(), *filter(None, [self.get_witness()]), *self.list_accumulators()]
 
 
 class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):

@@ -36,6 +36,7 @@ REQUEST_FILE_NAME = "enrolment-request.json"
 TRUST_FILE_NAME = "trust.toml"
 OWNER_CONFIG_FILE_NAME = "owner.toml"
 RELEASER_CONFIG_FILE_NAME = "releaser.toml"
+TRAINER_CONFIG_FILE_NAME = "trainer.toml"
 AUDITOR_KEY_PATH = "auditor/auditor.key"
 
 

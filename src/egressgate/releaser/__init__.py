@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from egressgate.node.imports import create_lazy_getattr
 
 if TYPE_CHECKING:
+    from egressgate.releaser.accumulator.client import AccumulatorClient
     from egressgate.releaser.client import ReleaseClient, release_outcomes
     from egressgate.releaser.config import ReleaserConfig
     from egressgate.releaser.reports import DryRunReport, Estimate, Release, ReleaseReport
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
     from egressgate.releaser.writer import OutcomeWriter
 
 __all__ = [
+    "AccumulatorClient",
     "Diagnostics",
     "DryRunReport",
     "Estimate",
@@ -36,5 +38,7 @@ __all__ = [
 
 # The modules with the fewest dependencies come first.
 __getattr__ = create_lazy_getattr(
-    __name__, __all__, ("writer", "config", "results", "reports", "sealing", "client", "totals")
+    __name__,
+    __all__,
+    ("writer", "config", "results", "reports", "accumulator.client", "sealing", "client", "totals"),
 )

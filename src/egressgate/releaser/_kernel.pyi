@@ -47,6 +47,22 @@ def add_clipped_units(
     Return for each unit whether it was clipped, or 2 if a short read or a non-finite norm left it out.
     """
 
+def compute_norm(data: _Buffer, element_type: str, /) -> float:
+    """Return the L2 norm by which `add_clipped_vector` clips. It is not finite if an element is not."""
+
+def add_grid_columns(
+    totals: bytearray | memoryview, rows: tuple[tuple[str, _Buffer, float], ...], start: int, end: int, /
+) -> bytes:
+    """Add the grid values from index `start` to `end` of up to 8 rows. Return each squared norm as uint64.
+
+    A row is its element type, its data, and a divisor that is at least its norm.
+    """
+
+def enforce_clip_bound(
+    totals: bytearray | memoryview, row: tuple[str, _Buffer, float], squared_norm: int, /
+) -> None:
+    """Shrink a row that `add_grid_columns` has added whole, if its `squared_norm` exceeds the bound."""
+
 def find_lower_levels(
     data: _Buffer, level_count: int, max_level: int, max_result_count: int, /
 ) -> list[tuple[int, int]] | None:

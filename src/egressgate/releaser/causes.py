@@ -82,6 +82,15 @@ class Cause(Enum):
         "a query's table has no file, and the day has a table that no query reads, so a name may be "
         "misspelled; rename or remove that directory in _tables/, remove _SUCCESS, and seal the day again"
     )
+    UNSUMMED_FILE = (
+        "a summed table has files beside its summed part, whose units may already count; send their rows "
+        "with AccumulatorClient, remove the files and seal the day again with --files-from"
+    )
+    UNSUMMED_QUERY = (
+        "the summed part was clipped for another definition of the query, or for other unit settings than "
+        "releaser.toml has; restore those, or remove _SUCCESS and repeat the rows, after "
+        "`site add-accumulator` if the unit settings have changed"
+    )
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
     HEADER_ROW = "a row has column names as its cells, so it may be another header; remove that row"
@@ -145,7 +154,14 @@ class Anomaly(NamedTuple):
 
 # An exporter that validates each cell can still write these.
 _VALID_ROW_CAUSES = frozenset(
-    (Cause.EQUAL_FILES, Cause.COPY_NAME, Cause.MIXED_FORMAT_UNIT, Cause.NESTED_UNIT)
+    (
+        Cause.EQUAL_FILES,
+        Cause.COPY_NAME,
+        Cause.MIXED_FORMAT_UNIT,
+        Cause.NESTED_UNIT,
+        Cause.UNSUMMED_FILE,
+        Cause.UNSUMMED_QUERY,
+    )
 )
 
 

@@ -508,6 +508,7 @@ class ReleaseClient:
         if (schedule := self.config.schedule) is None:
             return []
         plan, queries, warnings = decode_plan(encoded_plan), decode_plan(due_plan).queries, []
+        queries = tuple(query for query in queries if not self._read_options.is_summed(query.table))
         checks = [
             functools.partial(refuse_exported_files, files, plan, queries, self._read_options, schedule),
             functools.partial(check_table_schemas, files, plan, queries, is_unattended=True),

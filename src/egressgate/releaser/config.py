@@ -6,16 +6,20 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
+from egressgate.errors import FormatError, InputError
+from egressgate.privacy.plan import validate_table_name
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     MIN_MEMORY_LIMIT_MIB,
     DecimalMark,
     FieldQuoting,
     ReadOptions,
+    SummedTables,
     UnitMatching,
     UnitType,
 )
 from egressgate.releaser.sources.locations import Location, has_url_component
+from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -63,12 +67,30 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     decimal_mark: DecimalMark | None = None
     unit_register: Path | None = None
     memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] = DEFAULT_MEMORY_LIMIT_MIB
+    summed_tables: tuple[str, ...] | None = None
+    accumulator_key: str | None = None  # It verifies their summed parts.
     schedule: ScheduleConfig | None = None
 
     def __post_init__(self) -> None:
         # As for `directory`, messages would quote the password of a URL.
         if self.unit_register is not None and has_url_component(self.unit_register):
             raise ValueError("unit_register must be a local path")
+        if self.summed_tables and (self.accumulator_key is None or self.unit_matching is None):
+            raise ValueError(
+                "summed_tables needs accumulator_key and unit_matching; run `site add-accumulator`"
+            )
+        try:
+            for table in self.summed_tables or ():
+                validate_table_name(table)
+            if self.accumulator_key is not None:
+                parse_verifier_key(self.accumulator_key)
+        except (FormatError, InputError) as error:
+            raise ValueError(f"summed_tables or accumulator_key is invalid: {error}") from None
+
+    def get_summed_tables(self) -> SummedTables | None:
+        if not self.summed_tables or self.accumulator_key is None:
+            return None
+        return SummedTables(self.site, self.summed_tables, self.accumulator_key)
 
     def get_read_options(self) -> ReadOptions:
         return ReadOptions(
@@ -81,4 +103,5 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
             decimal_mark=self.decimal_mark,
             unit_register=self.unit_register,
             memory_limit_mib=self.memory_limit_mib,
+            summed_tables=self.get_summed_tables(),
         )

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from os import PathLike
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 from egressgate.errors import InputError
 
@@ -12,6 +12,14 @@ FieldQuoting = Literal["rfc4180", "backslash", "escaped", "none"]
 DecimalMark = Literal[".", ","]
 
 DEFAULT_MEMORY_LIMIT_MIB, MIN_MEMORY_LIMIT_MIB = 1024, 512
+
+
+class SummedTables(NamedTuple):
+    """The tables whose totals come from a site's accumulator, and the verifier key of its summed parts."""
+
+    site: str
+    names: tuple[str, ...]
+    accumulator_key: str
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,6 +47,10 @@ class ReadOptions:
     decimal_mark: DecimalMark | None = None
     unit_register: str | PathLike[str] | None = None
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB
+    summed_tables: SummedTables | None = None
+
+    def is_summed(self, table: str | None) -> bool:
+        return self.summed_tables is not None and table in self.summed_tables.names
 
     def __post_init__(self) -> None:
         if self.row_id_column is not None and not (

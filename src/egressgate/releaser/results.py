@@ -47,6 +47,7 @@ class Diagnostics(msgspec.Struct, frozen=True):
     unlisted_file_count: int = 0  # The ignored files that their manifest does not know.
     omitted_file_count: int = 0  # The files of the day that `allow_partial` left out.
     ignored_tables: list[str] = []  # The day's named tables that no query of the plan reads.
+    unmatched_tables: list[str] = []  # The summed tables whose units were not checked against `unit_pattern`.
 
     def list_warnings(self) -> list[str]:
         """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""
@@ -61,6 +62,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
             )
         if self.omitted_file_count:
             cause_warnings.append("partial_day: the totals lack some of the day's files")
+        cause_warnings += [
+            f"unchecked_units: the accumulator summed the table {table!r} under another unit_pattern than "
+            "releaser.toml has; run `site add-accumulator` again"
+            for table in self.unmatched_tables
+        ]
         hint = "".join(f"; no query reads the table {table!r}" for table in self.ignored_tables)
         cause_warnings += [
             f"query {name!r} holds only noise: the day has files, but none in that query's table{hint}"

@@ -77,26 +77,27 @@ class RowChecker:
         self, line: bytes, cells: Iterable[EncodedCell], finite_columns: frozenset[str] = frozenset()
     ) -> EncodedBatch:
         """Like `encode_row`, for the result of `split_row`. `finite_columns` is as for `check_batch`."""
-        stored_cells: StoredCells = {
-            column_index: {0: load_encoded_cell(cell, column)}
-            for cell in cells
-            for column_index, column in enumerate(self.layout.value_columns)
-            if column.max_length and column.name == normalize_label(cell.layout.column)
-        }
-        scanner, anomalies = json_lines.FileScanner(_ROW_FILE, self.layout), list[Anomaly]()
-        table, _ = scanner.scan_lines(line + b"\n", 1, anomalies)
-        if len(table) != 1:
-            raise InputError(
-                f"the row must be one JSON object, and not oversized: {Cause.OVERSIZED_ROW.value}"
-            )
-        columns = {
-            name: json_lines.convert_column(table[name].chunk(0), name, self.layout)
-            for name in self.layout.column_names
-        }
-        anomalies += scanner.list_file_anomalies()
-        batch = encode_batch(columns, self.layout, anomalies, stored_cells=stored_cells)
+        batch = encode_lines([line], self.layout, cells)
         check_batch(batch, self.layout, finite_columns=finite_columns)
         return batch
+
+
+def encode_lines(lines: Sequence[bytes], layout: Layout, cells: Iterable[EncodedCell] = ()) -> EncodedBatch:
+    """Read one row from each of `lines`. `cells` are those of the first."""
+    stored_cells: StoredCells = {
+        column_index: {0: load_encoded_cell(cell, column)}
+        for cell in cells
+        for column_index, column in enumerate(layout.value_columns)
+        if column.max_length and column.name == normalize_label(cell.layout.column)
+    }
+    scanner, anomalies = json_lines.FileScanner(_ROW_FILE, layout), list[Anomaly]()
+    table, _ = scanner.scan_lines(b"\n".join([*lines, b""]), 1, anomalies)
+    if len(table) != len(lines):
+        raise InputError(f"a row must be one JSON object, and not oversized: {Cause.OVERSIZED_ROW.value}")
+    columns = {
+        name: json_lines.convert_column(table[name].chunk(0), name, layout) for name in layout.column_names
+    }
+    return encode_batch(columns, layout, anomalies + scanner.list_file_anomalies(), stored_cells=stored_cells)
 
 
 def check_batch(
@@ -123,10 +124,10 @@ def check_batch(
                 rows = rows[np.isin(_get_label_codes(batch, label_index)[rows], codes)]
             if len(rows):
                 status = RowStatus(statuses_by_input[key][rows[0]])
-                raise _build_cell_error(first_row_index + int(rows[0]), query, status)
+                raise build_cell_error(first_row_index + int(rows[0]), query, status)
 
 
-def _build_cell_error(row_index: int, query: Query, status: RowStatus) -> InputError:
+def build_cell_error(row_index: int, query: Query, status: RowStatus) -> InputError:
     return InputError(
         f"row {row_index}: query {query.name!r} would skip it ({status.name.lower()}), "
         f"because column {query.column!r} {_STATUS_DESCRIPTIONS[status]}"

@@ -1,6 +1,7 @@
 """Step 1 of a release: streaming passes from outcome files to clipped integer totals."""
 
 import asyncio
+import datetime
 import threading
 import zlib
 from collections import Counter
@@ -18,12 +19,13 @@ from egressgate.releaser.options import (
     DecimalMark,
     FieldQuoting,
     ReadOptions,
+    SummedTables,
     UnitMatching,
     UnitType,
 )
 from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
-from egressgate.releaser.readers.segments import list_segments, read_segments
+from egressgate.releaser.readers.segments import list_segments, read_segments, refuse_summed_parts
 from egressgate.releaser.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
@@ -45,6 +47,7 @@ from egressgate.releaser.sources.schema_checks import (
     list_omitted_tensors,
     list_unknown_tables,
 )
+from egressgate.releaser.summed_tables import read_summed_table
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
@@ -83,11 +86,14 @@ def compute_totals(
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB,
     is_unattended: bool = False,
     allow_partial: bool = False,
+    summed_tables: SummedTables | None = None,
+    window: datetime.date | None = None,
 ) -> Totals:
     """Compute the totals of the named queries (default: all) from files and directories, or from a table.
 
     The result does not depend on `thread_count`, which defaults to the available cores. Raises InputError for
     an unreadable file or a missing column and, unless `is_unattended`, for any `causes.Cause`.
+    `summed_tables`, from `ReleaserConfig.get_summed_tables`, needs the `window` of the summed parts.
     """
     options = ReadOptions(
         is_unattended=is_unattended,
@@ -99,8 +105,9 @@ def compute_totals(
         decimal_mark=decimal_mark,
         unit_register=unit_register,
         memory_limit_mib=memory_limit_mib,
+        summed_tables=summed_tables,
     )
-    files = find_outcome_files(outcomes, allow_partial=allow_partial)
+    files = find_outcome_files(outcomes, window=window, allow_partial=allow_partial)
     return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
 
 
@@ -146,7 +153,10 @@ def compute_file_totals(
     layout = compile_layout(encoded_plan, selected_names := frozenset(query_names), options)
     plan, causes = decode_plan(encoded_plan), CauseCounter(options)
     whole_plan = decode_plan(approved_plan or encoded_plan)
-    check_table_schemas(files, whole_plan, layout.queries, options.is_unattended)
+    row_queries = [query for query in layout.queries if not options.is_summed(query.table)]
+    row_tables = {query.table for query in row_queries}
+    refuse_summed_parts(file for file in files if file.table in row_tables)
+    check_table_schemas(files, whole_plan, row_queries, options.is_unattended)
     # Only the caller's selection says which table named files are. The day of the week does not.
     candidates = layout.queries if selected_names and files.has_only_named_files else whole_plan.queries
     files_by_table = split_files_by_table(files, {query.table for query in candidates}, layout.queries)
@@ -154,11 +164,11 @@ def compute_file_totals(
         causes.add_anomalies(
             Anomaly(Cause.UNKNOWN_TABLE, f"expected {describe_table(table)}, and found {ignored_tables}")
             for table, table_files in files_by_table.items()
-            if not table_files and not is_declared_table(files, table)
+            if table in row_tables and not table_files and not is_declared_table(files, table)
         )
     register = (
         None
-        if options.unit_register is None
+        if options.unit_register is None or not row_tables
         else load_register(options.unit_register, layout, causes, cancellation)
     )
     totals_by_table = {
@@ -172,12 +182,21 @@ def compute_file_totals(
             register,
             causes,
         )
+        if table in row_tables
+        else read_summed_table(
+            plan,
+            [query for query in layout.queries if query.table == table],
+            table_files,
+            options,
+            causes,
+            cancellation,
+        )
         for table, table_files in files_by_table.items()
     }
     # The readers have reported any damaged schema by now.
     if options.is_unattended and not options.has_ambiguous_rows:
-        check_vector_types(files, whole_plan, layout.queries, options.has_valid_rows)
-    return _merge_totals(totals_by_table, plan, layout.queries, files, causes)
+        check_vector_types(files, whole_plan, row_queries, options.has_valid_rows)
+    return _merge_totals(totals_by_table, plan, layout.queries, files, options, causes)
 
 
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
@@ -193,6 +212,7 @@ def _merge_totals(
     plan: Plan,
     queries: Iterable[Query],
     files: FileListing,
+    options: ReadOptions,
     causes: CauseCounter,
 ) -> Totals:
     payloads, query_diagnostics = {}, {}
@@ -200,16 +220,21 @@ def _merge_totals(
         totals = totals_by_table[query.table]
         payloads[query.name] = totals.payloads[query.name]
         query_diagnostics[query.name] = msgspec.structs.replace(
-            totals.diagnostics.queries[query.name],
+            counts := totals.diagnostics.queries[query.name],
             is_table_empty=bool(files) and not totals.diagnostics.file_count,
-            omitted_tensors=list_omitted_tensors(files, query),
+            omitted_tensors=counts.omitted_tensors
+            if options.is_summed(query.table)
+            else list_omitted_tensors(files, query),
         )
     tables = [totals.diagnostics for totals in totals_by_table.values()]
     ignored_tables = list_unknown_tables(files, plan)
     ignored_paths = [file.path for file in files if file.table in ignored_tables]
     diagnostics = msgspec.structs.replace(
         tables[0],
-        ignored_files=sorted(files.ignored_paths + ignored_paths),
+        ignored_files=sorted(
+            {*files.ignored_paths, *ignored_paths}.union(*(table.ignored_files for table in tables))
+        ),
+        unmatched_tables=[name for table in tables for name in table.unmatched_tables],
         ignored_tables=ignored_tables,
         queries=query_diagnostics,
         causes=causes.get_counts(),

@@ -91,7 +91,7 @@ def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_li
         accumulator = WideAccumulator(
             layout, table.unit_index.row_counts, table.cell_reader, clipper, open_sums_limit_bytes
         )
-        sums = sum_rows(read_narrow_batches, _replace_wide_queries(layout), 1, narrow_limit_bytes)
+        sums = sum_rows(read_narrow_batches, replace_wide_queries(layout), 1, narrow_limit_bytes)
         for name, totals in accumulator.finish_totals().items():
             sums.results[name] = totals.payload, _merge_diagnostics(sums.results[name][1], totals)
     return Sums(sums.results, sums.ambiguous_unit_count, *duplicates.get_counts())
@@ -105,7 +105,7 @@ def _divide_memory(queries: list[Query], max_thread_count: int, limit_bytes: int
     return thread_count, limit_bytes - thread_count * thread_size_bytes
 
 
-def _replace_wide_queries(layout: Layout) -> Layout:
+def replace_wide_queries(layout: Layout) -> Layout:
     """Return the kernel's layout, with a count in place of each wide query."""
 
     def replace_query(compiled_query: CompiledQuery) -> CompiledQuery:

@@ -29,7 +29,19 @@ from egressgate.transport.tls import get_staged_file, parse_identity
 AUTHORITY_VALIDITY_DAYS = 3650
 CERTIFICATE_VALIDITY_DAYS = 365
 MAX_CLOCK_SKEW = timedelta(days=1)
-ROLES = ("gate", "releaser", "auditor", "owner", "shard", "model-log", "witness", "operator", "balancer")
+ROLES = (
+    "gate",
+    "releaser",
+    "auditor",
+    "owner",
+    "accumulator",
+    "trainer",
+    "shard",
+    "model-log",
+    "witness",
+    "operator",
+    "balancer",
+)
 
 AUTHORITY_CERTIFICATE_FILE_NAME = "ca.pem"
 AUTHORITY_KEY_FILE_NAME = "ca-key.pem"

@@ -125,7 +125,11 @@ def create_outbound_context(config: OutboundConfig) -> ssl.SSLContext:
 
 def get_peer_identity(transport: asyncio.BaseTransport) -> PeerIdentity | None:
     """Return the identity in the verified certificate of the other end, if it has one."""
-    certificate = transport.get_extra_info("peercert")
+    return parse_peer_certificate(transport.get_extra_info("peercert"))
+
+
+def parse_peer_certificate(certificate: dict[str, Any] | None) -> PeerIdentity | None:
+    """`certificate` is from `getpeercert`."""
     if not certificate:
         return None
     return parse_identity(attribute for component in certificate["subject"] for attribute in component)

@@ -79,6 +79,7 @@ def test_every_cause_has_a_case() -> None:
         Cause.NO_MATCHING_TENSORS,
         Cause.UNKNOWN_TABLE,
     }
+    other_causes |= {Cause.UNSUMMED_FILE, Cause.UNSUMMED_QUERY}  # See integration/test_accumulator.py.
     assert {case[0] for case in CASES} == set(Cause) - other_causes
 
 

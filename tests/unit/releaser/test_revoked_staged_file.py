@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from egressgate.errors import ConflictError
-from egressgate.releaser.parts.local_day import _STAGED_PREFIX, LocalDay
+from egressgate.releaser.parts.local_day import STAGED_PREFIX, LocalDay
 
 
 def test_part_that_is_revoked_before_its_mapping_raises_a_conflict(tmp_path: Path) -> None:
@@ -19,9 +19,9 @@ def test_part_that_is_revoked_before_its_mapping_raises_a_conflict(tmp_path: Pat
 
     def revoke_staged_file(*arguments, **options) -> mmap.mmap:
         (path,) = day.directory.iterdir()
-        if not path.name.startswith(_STAGED_PREFIX):
+        if not path.name.startswith(STAGED_PREFIX):
             return map_file(*arguments, **options)
-        path.rename(path.with_name(path.name.removeprefix(_STAGED_PREFIX)))
+        path.rename(path.with_name(path.name.removeprefix(STAGED_PREFIX)))
         raise OSError(errno.EINVAL, "Invalid argument")  # As on FUSE, where `fstat` then fails.
 
     with mock.patch.object(mmap, "mmap", revoke_staged_file), pytest.raises(ConflictError):

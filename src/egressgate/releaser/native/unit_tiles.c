@@ -102,17 +102,29 @@ typedef struct {
     ScaledGroup pending;
 } Pipeline;
 
-static void add_pending_values(Pipeline *pipeline, size_t value_count) {
-    ScaledGroup *group = &pipeline->pending;
-    size_t start = group->added_size, end = Py_MIN(pipeline->size, start + value_count);
-    for (; group->unit_count > 0 && start < end; start += get_slice_size(pipeline->size - start, TILE_SIZE)) {
-        for (size_t index = 0; index < group->unit_count; index++) {
-            Vector tile = slice_vector(group->vectors[index], start, TILE_SIZE);
-            group->squared_norms[index] +=
-                add_truncated_values_by_type(tile, pipeline->totals + start, group->scales[index]);
+double compute_tiled_norm(Vector vector) {
+    double lanes[LANE_COUNT] = {0}, tail_sum = 0;
+    for (size_t start = 0; start < vector.size; start += get_slice_size(vector.size - start, READ_SIZE))
+        tail_sum = add_squares_by_type(slice_vector(vector, start, READ_SIZE), lanes);
+    return sqrt(sum_lanes(lanes, tail_sum));
+}
+
+void add_tiled_columns(int64_t *totals, const Vector *vectors, const double *scales, uint64_t *squared_norms,
+                       size_t vector_count, size_t start, size_t end) {
+    for (; vector_count > 0 && start < end; start += get_slice_size(end - start, TILE_SIZE)) {
+        for (size_t index = 0; index < vector_count; index++) {
+            Vector tile = slice_vector((Vector){vectors[index].elements, end, vectors[index].type}, start, TILE_SIZE);
+            squared_norms[index] += add_truncated_values_by_type(tile, totals + start, scales[index]);
         }
     }
-    group->added_size = start;
+}
+
+static void add_pending_values(Pipeline *pipeline, size_t value_count) {
+    ScaledGroup *group = &pipeline->pending;
+    size_t end = Py_MIN(pipeline->size, group->added_size + value_count);
+    add_tiled_columns(pipeline->totals, group->vectors, group->scales, group->squared_norms, group->unit_count,
+                      group->added_size, end);
+    group->added_size = end;
 }
 
 static void finish_pending_group(Pipeline *pipeline) {

@@ -20,6 +20,13 @@ typedef struct {
     Sha256 *state;
 } FileDigest;
 
+/* Return the result of `sqrt(compute_squared_norm(vector))`. */
+double compute_tiled_norm(Vector vector);
+
+/* Add the grid values from index `start` to `end` of each vector, and their squares to its `squared_norms`. */
+void add_tiled_columns(int64_t *totals, const Vector *vectors, const double *scales, uint64_t *squared_norms,
+                       size_t vector_count, size_t start, size_t end);
+
 /* Unit i has the next `row_counts[i]` rows, and at least one. `workspace` has at least `size` doubles. Write a
  * ClipResult for each unit, which is NOT_ADDED if a read is short or the squared norm is not finite. */
 void add_tiled_units(int64_t *totals, size_t size, const UnitRow *rows, const uint8_t *row_counts, size_t unit_count,

@@ -164,6 +164,77 @@ PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return results;
 }
 
+PyObject *compute_norm(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer data;
+    int type;
+    Vector vector;
+    PyObject *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "y*C", &data, &type)) return NULL;
+    if (parse_vector(&data, type, &vector)) {
+        double norm;
+        Py_BEGIN_ALLOW_THREADS
+        norm = compute_tiled_norm(vector);
+        Py_END_ALLOW_THREADS
+        result = PyFloat_FromDouble(norm);
+    }
+    PyBuffer_Release(&data);
+    return result;
+}
+
+/* `row` is an element type, the data and a divisor. If `view` is filled, the caller must release it. */
+static bool parse_scaled_row(PyObject *row, const Py_buffer *totals, Py_buffer *view, Vector *vector, double *scale) {
+    int type;
+    double divisor;
+    if (!require(PyTuple_Check(row), "a row must be a tuple") || !PyArg_ParseTuple(row, "Cy*d", &type, view, &divisor))
+        return false;
+    *scale = (double)GRID_BOUND / divisor;
+    return parse_vector(view, type, vector) && check_output(totals, *vector) &&
+           require(1e-100 < divisor && isfinite(divisor), "divisor is out of range");
+}
+
+PyObject *add_grid_columns(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    enum { MAX_ROW_COUNT = 8 };
+    Py_buffer totals, views[MAX_ROW_COUNT] = {0};
+    Vector vectors[MAX_ROW_COUNT];
+    double scales[MAX_ROW_COUNT];
+    uint64_t squared_norms[MAX_ROW_COUNT] = {0};
+    PyObject *rows, *result = NULL;
+    Py_ssize_t start, end;
+    if (!PyArg_ParseTuple(arguments, "w*O!nn", &totals, &PyTuple_Type, &rows, &start, &end)) return NULL;
+    size_t row_count = (size_t)PyTuple_GET_SIZE(rows);
+    bool is_valid = require(row_count <= MAX_ROW_COUNT, "there are too many rows") &&
+                    require(0 <= start && start <= end && end <= totals.len / 8, "the columns are outside totals");
+    for (size_t index = 0; is_valid && index < row_count; index++)
+        is_valid = parse_scaled_row(PyTuple_GET_ITEM(rows, index), &totals, &views[index], &vectors[index], &scales[index]);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        add_tiled_columns(totals.buf, vectors, scales, squared_norms, row_count, (size_t)start, (size_t)end);
+        Py_END_ALLOW_THREADS
+        result = PyBytes_FromStringAndSize((const char *)squared_norms, (Py_ssize_t)(row_count * sizeof *squared_norms));
+    }
+    for (size_t index = 0; index < MAX_ROW_COUNT; index++) PyBuffer_Release(&views[index]);
+    PyBuffer_Release(&totals);
+    return result;
+}
+
+PyObject *enforce_clip_bound(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer totals, view = {0};
+    PyObject *row;
+    unsigned long long squared_norm;
+    Vector vector;
+    double scale;
+    if (!PyArg_ParseTuple(arguments, "w*OK", &totals, &row, &squared_norm)) return NULL;
+    bool is_valid = parse_scaled_row(row, &totals, &view, &vector, &scale);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        enforce_grid_bound(totals.buf, vector, scale, squared_norm);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&view);
+    PyBuffer_Release(&totals);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
 PyObject *add_totals(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_buffer totals, data;
     Vector vector;

@@ -32,7 +32,7 @@ from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_
 from egressgate.releaser.sources.store import build_change_error, convert_file_errors
 from egressgate.storage.files import create_directory, sync_directory
 
-_STAGED_PREFIX = (
+STAGED_PREFIX = (
     "._egressgate-staged"  # Before a temporary name. Every version of the releaser ignores both names.
 )
 
@@ -59,7 +59,7 @@ def _map_staged_file(path: Path) -> PartData:
     try:
         return _map_file(path)
     except OSError:  # It is revoked. If another mount does that after `open`, `mmap` fails with EINVAL.
-        return _map_file(path.with_name(path.name.removeprefix(_STAGED_PREFIX)))
+        return _map_file(path.with_name(path.name.removeprefix(STAGED_PREFIX)))
 
 
 def _map_file(path: Path) -> PartData:
@@ -173,14 +173,14 @@ class LocalDay:
     def _revoke_staged_files(self, own_path: Path | None = None) -> None:
         """Rename them, because NFS and FUSE keep a deleted file under a new name while it is open."""
         for name in os.listdir(self.directory):  # noqa: PTH208
-            if name.startswith(_STAGED_PREFIX) and (path := self.directory / name) != own_path:
+            if name.startswith(STAGED_PREFIX) and (path := self.directory / name) != own_path:
                 with suppress(FileNotFoundError):
-                    path.replace(self.directory / name.removeprefix(_STAGED_PREFIX))
+                    path.replace(self.directory / name.removeprefix(STAGED_PREFIX))
 
     @contextmanager
     def _stage_file(self, write_content: Callable[[BinaryIO], object]) -> Iterator[Path]:
         temporary_path = self.directory / f".{uuid.uuid4().hex}.tmp"
-        staged_path = temporary_path.with_name(_STAGED_PREFIX + temporary_path.name)
+        staged_path = temporary_path.with_name(STAGED_PREFIX + temporary_path.name)
         try:
             with temporary_path.open("x+b") as file:
                 write_content(file)

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from typing import BinaryIO, NamedTuple
 
 ROW_PART_SUFFIX, TABLE_PART_SUFFIX = ".egrows", ".egtable"
+SUMMED_PART_SUFFIX = ".egsum"  # Of the accumulator; see summed_format.py.
 ROW_PART_MAGIC, TABLE_PART_MAGIC = b"EGPR", b"EGPT"
 PART_FORMAT = 1
 TENSOR_PART_FORMAT = 2  # Of a named table, and of one with declared tensors; see tensor_format.py.
@@ -36,7 +37,7 @@ class FrameContent(NamedTuple):
 
 
 def is_writer_part(path: str) -> bool:
-    return path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX))
+    return path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, SUMMED_PART_SUFFIX))
 
 
 def is_tensor_part(head: bytes | memoryview) -> bool:

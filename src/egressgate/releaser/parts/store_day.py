@@ -69,7 +69,7 @@ _PENDING_SEAL_MESSAGE = "`outcomes seal` is running or has failed, and may take 
 _MAX_DOWNLOADED_SIZE_BYTES = 2**16  # Up to this size, a part takes no longer to fetch than its metadata.
 
 
-class _Upload(NamedTuple):
+class PartUpload(NamedTuple):
     entry: FileEntry
     data: PartData
     replaced_data: PartData | None
@@ -149,7 +149,7 @@ class StoreDay:
                 return
         raise build_completion_error(self.directory)
 
-    def _undo_upload(self, name: str, upload: _Upload) -> FileEntry | None:
+    def _undo_upload(self, name: str, upload: PartUpload) -> FileEntry | None:
         """Return the entry of the restored part, if the upload had replaced one."""
         path = f"{self.directory}/{name}"
         if upload.replaced_data is not None:
@@ -159,7 +159,7 @@ class StoreDay:
         self._store.delete_file(path)
         return None
 
-    def _withdraw_from_pending_seal(self, name: str, upload: _Upload) -> bool:
+    def _withdraw_from_pending_seal(self, name: str, upload: PartUpload) -> bool:
         """Return False if a later seal has taken the part. Any error leaves the outcome unknown."""
         restored_entry = self._undo_upload(name, upload)
         if (marker := self._finish_completion()) is None or not _includes_part(marker, name, upload.data):
@@ -167,7 +167,7 @@ class StoreDay:
         self._store.write_file(f"{self.directory}/{name}", upload.data, restored_entry)
         return False
 
-    def _upload_part(self, name: str, data: PartData, check_conflicts: Callable[[], None]) -> _Upload:
+    def _upload_part(self, name: str, data: PartData, check_conflicts: Callable[[], None]) -> PartUpload:
         path, flag_path = f"{self.directory}/{name}", get_replacement_flag_path(str(self.directory), name)
         replaced_data = None
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -182,7 +182,7 @@ class StoreDay:
                         self._store.write_file(flag_path, b"")
                     # With a flag, the upload of an earlier call that failed may still replace equal content.
                     if stored_data == data and (replaced_data is not None or not has_flag):
-                        return _Upload(entry, data, replaced_data)
+                        return PartUpload(entry, data, replaced_data)
                     if self._finish_completion() is not None:
                         raise build_completion_error(self.directory)
                     if not is_writer_part(path):  # An import of another source may have created it since.
@@ -190,7 +190,7 @@ class StoreDay:
                     replaced_data = stored_data
                     # In S3, earlier content would restore an earlier version.
                     data = add_nonce(data, PurePosixPath(name).suffix, os.urandom(4))
-                return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
+                return PartUpload(self._store.write_file(path, data, entry), data, replaced_data)
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
     def create_file(self, name: str, data: bytes) -> None:

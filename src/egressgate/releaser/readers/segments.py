@@ -64,7 +64,17 @@ _MAX_RUN_DECODED_SIZE_BYTES = 32 * 2**20
 _READ_ERRORS = (InputError, OSError, EOFError, ValueError, ArithmeticError, pa.ArrowException)
 
 
+def refuse_summed_parts(files: Iterable[OutcomeFile]) -> None:
+    for file in files:
+        if file.format == "egsum":
+            raise InputError(
+                f"{file.path}: a summed part has no rows, and can be read only if summed_tables in "
+                "releaser.toml names its table"
+            )
+
+
 def list_segments(files: Sequence[OutcomeFile], layout: Layout) -> list[FileSegment]:
+    refuse_summed_parts(files)
     runs, segments = list(_list_runs(_enable_prefetching(files))), []
     footers = [
         file.forecast_ranges([get_footer_range(file)]) if _is_read_by_column(file) else []

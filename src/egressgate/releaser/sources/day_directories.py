@@ -57,6 +57,7 @@ class DayDirectories:
     ) -> tuple[FileListing, DayVersions, FileVersions]:
         """Return the files to read, what `list_versions` would return, and the versions of all files."""
         files = list_outcome_files(self._store, path := self._get_day_path(window))
+        files.window = window
         files.warnings += list_other_day_warnings(window, path, (file.path for file in files))
         all_versions = _hash_versions(path, files.entries).without_change_times
         return files, _hash_versions(path, files.entries, marker), all_versions

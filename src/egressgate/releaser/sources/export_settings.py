@@ -50,6 +50,7 @@ def refuse_exported_files(
         _AMBIGUOUS_ROWS_REMEDY: schedule.ambiguous_rows is not None,
     }
     missing_remedies = [remedy for remedy, is_declared in is_declared_by_remedy.items() if not is_declared]
+    files = [file for file in files if not options.is_summed(file.table)]  # None of their rows is read.
     file_counts, plan_tables = Counter(file.table for file in files), {query.table for query in plan.queries}
 
     def find_error(file: OutcomeFile) -> str | None:

@@ -7,11 +7,11 @@ from typing import Literal
 from urllib.parse import unquote
 
 from egressgate.errors import InputError
-from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
+from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, SUMMED_PART_SUFFIX, TABLE_PART_SUFFIX
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
 
-FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable"]
+FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable", "egsum"]
 
 _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     **dict.fromkeys((".parquet", ".parq", ".pq"), "parquet"),
@@ -20,6 +20,7 @@ _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     **dict.fromkeys((".csv", ".tsv", ".txt"), "csv"),
     ROW_PART_SUFFIX: "egrows",
     TABLE_PART_SUFFIX: "egtable",
+    SUMMED_PART_SUFFIX: "egsum",
 }
 _CODECS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _TEMPORARY_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".inprogress", ".crdownload", "._copying_", "~")

@@ -52,6 +52,7 @@ class FileListing(list[OutcomeFile]):
     """The files to read, in order, with the paths that were left out."""
 
     def __init__(self) -> None:
+        self.window: datetime.date | None = None  # For which the caller listed them.
         self.ignored_paths: list[str] = []
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
         self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
@@ -141,7 +142,7 @@ def find_outcome_files(
         lookup.check_content()
     warnings = [] if window is None else _check_days(lookups, checker, window)
     listing = build_listing(lookups, checker)
-    listing.warnings = warnings
+    listing.window, listing.warnings = window, warnings
     listing.unsealed_directories = _find_unsealed_directories(lookups, checker)
     if not listing and not any(lookup.marker for lookup in lookups):
         cause = (

@@ -19,6 +19,8 @@ def count_rows(file: OutcomeFile, limit: int) -> int:
     try:
         with file.open_stream() as source:
             match file.format:
+                case "egsum":
+                    return 0
                 case "parquet":
                     return int(pq.read_metadata(source).num_rows)
                 case "arrow":

@@ -1,11 +1,10 @@
 """Sums, clips and adds wide vectors on threads, one unit at a time."""
 
-import mmap
 import threading
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
 from itertools import islice
 from queue import LifoQueue
@@ -19,6 +18,7 @@ from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.sums.column_sums import map_memory
 from egressgate.releaser.sums.part_hashing import PartDigest, PartDigests
 from egressgate.releaser.sums.vectors import (
     ELEMENT_SIZES,
@@ -35,7 +35,6 @@ _WORKSPACE_BYTES_PER_VALUE, _WORKSPACE_PADDING_BYTES = 8, 512
 # The limits of one call of `add_clipped_units`. A byte holds a unit's row count, with one for its sums.
 _MAX_OPEN_FILE_COUNT, _MAX_DECODED_BYTES_PER_VALUE, _MAX_UNIT_ROW_COUNT = 32, 16, 254
 _NOT_ADDED = 2  # As in native/unit_tiles.h.
-_HUGE_PAGE_SIZE_BYTES = 2**21
 
 
 @dataclass(slots=True, eq=False)
@@ -97,7 +96,7 @@ class _PartialTotals:
     """One thread's share of a query's totals. They are integers, so units may come in any order."""
 
     def __init__(self, query: Query) -> None:
-        self.values = _map_memory(8 * query.size)
+        self.values = map_memory(8 * query.size)
         self.non_finite_count = self.clipped_unit_count = 0
 
     def add_group(
@@ -173,7 +172,7 @@ class UnitClipper:
         # Hashed parts are local, so a second workspace can use the memory that is reserved for prefetching.
         workspace_count = 2 if part_digests and size_bytes <= PREFETCH_SIZE_BYTES else 1
         for totals in self._totals:
-            self._idle_totals.put((totals, _map_memory(workspace_count * size_bytes)))
+            self._idle_totals.put((totals, map_memory(workspace_count * size_bytes)))
 
     def close(self) -> None:
         self._has_ended.set()
@@ -311,13 +310,3 @@ class UnitClipper:
 def _open_file(file: OutcomeFile) -> Iterator[int]:
     with convert_file_errors(file.path), open_listed_file(file.entry) as descriptor:
         yield descriptor
-
-
-def _map_memory(size_bytes: int) -> memoryview:
-    """Return zeros, which take memory only once they are written."""
-    is_large = size_bytes >= _HUGE_PAGE_SIZE_BYTES // 2
-    memory = mmap.mmap(-1, size_bytes + is_large * (-size_bytes % _HUGE_PAGE_SIZE_BYTES), mmap.MAP_PRIVATE)
-    if is_large:
-        with suppress(AttributeError, OSError):  # Not every system has transparent huge pages.
-            memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)[:size_bytes]

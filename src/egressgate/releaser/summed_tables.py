@@ -1,0 +1,114 @@
+"""Takes a summed table's totals from the part that the site's accumulator signed."""
+
+import io
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
+from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
+from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.parts.summed_format import (
+    PartScope,
+    SummedIndex,
+    UnitRules,
+    get_summed_part_name,
+    read_index,
+    read_section,
+)
+from egressgate.releaser.readers.segments import attribute_errors
+from egressgate.releaser.results import Diagnostics, QueryDiagnostics, Totals
+from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
+from egressgate.releaser.sources.concurrency import check_cancellation
+from egressgate.releaser.sources.files import FileListing, OutcomeFile
+from egressgate.tlog.keys import parse_verifier_key
+
+
+def read_summed_table(
+    plan: Plan,
+    queries: Sequence[Query],
+    files: FileListing,
+    options: ReadOptions,
+    causes: CauseCounter,
+    cancellation: Event | None,
+) -> Totals:
+    """`queries` and `files` are those of one summed table. A query that the part lacks has a total of zero.
+
+    Whether the part or any other file exists depends on single rows, so each mismatch is only a `Cause`.
+    """
+
+    def read_range(start: int, end: int) -> bytes | memoryview:
+        check_cancellation(cancellation)
+        return part.read_range(start, end)
+
+    table = queries[0].table or ""
+    parts = [file for file in files if file.format == "egsum"]
+    if other_paths := [file.path for file in files if file.format != "egsum"]:
+        causes.add_anomalies(
+            [Anomaly(Cause.UNSUMMED_FILE, f"table {table!r}", len(other_paths))], other_paths[0]
+        )
+    # Unlike a bytearray, such a buffer becomes `bytes` without a copy.
+    payloads = {query.name: io.BytesIO(bytes(VALUE_SIZE_BYTES * query.size)) for query in queries}
+    diagnostics = dict.fromkeys(payloads, QueryDiagnostics(0, {}, 0, 0))
+    unit_count, unmatched_tables = 0, []
+    for part in _check_part_names(parts, table):
+        index = _read_part_index(part, table, files, options)
+        unit_count, has_same_units = index.unit_count, _has_same_units(index.unit_rules, options)
+        if options.unit_pattern not in (None, index.unit_rules.unit_pattern):
+            unmatched_tables.append(table)
+        checksums = [checksum for checksum in files.checksums if checksum.entry.path == part.path]
+        with (
+            verify_while_reading(checksums, cancellation),
+            ThreadPoolExecutor(count_hashing_threads()) as pool,
+        ):
+            for query in queries:
+                summed = index.queries.get(plan.definition_digests[query.name]) if has_same_units else None
+                if summed is None:
+                    causes.add_anomalies([Anomaly(Cause.UNSUMMED_QUERY, f"query {query.name!r}")], part.path)
+                    continue
+                with attribute_errors(part):
+                    read_section(read_range, summed.totals, payloads[query.name].getbuffer(), pool)
+                diagnostics[query.name] = summed.diagnostics
+    return Totals(
+        {name: payload.getvalue() for name, payload in payloads.items()},
+        Diagnostics(
+            len(parts),
+            unit_count,
+            0,
+            diagnostics,
+            ignored_files=other_paths,
+            unmatched_tables=unmatched_tables,
+        ),
+    )
+
+
+def _has_same_units(rules: UnitRules, options: ReadOptions) -> bool:
+    """Otherwise the part may have one unit twice, or a unit that the site has not registered."""
+    lacks_register = options.unit_register is not None and not rules.has_register
+    return (rules.unit_type, rules.unit_matching) == (
+        options.unit_type,
+        options.unit_matching,
+    ) and not lacks_register
+
+
+def _check_part_names(parts: list[OutcomeFile], table: str) -> list[OutcomeFile]:
+    """Two snapshots would share their units, so a table has at most one."""
+    if len(parts) > 1:
+        raise InputError(
+            f"{parts[0].path} and {parts[1].path} are summed parts of one table; keep only the day's "
+            f"{get_summed_part_name(table)}, and seal the day again with --files-from"
+        )
+    return parts
+
+
+def _read_part_index(part: OutcomeFile, table: str, files: FileListing, options: ReadOptions) -> SummedIndex:
+    with attribute_errors(part):
+        if options.summed_tables is None or files.window is None:
+            raise InputError("a summed part can be read only for a stated window")
+        key = parse_verifier_key(options.summed_tables.accumulator_key)
+        scope = PartScope(options.summed_tables.site, files.window, table)
+        # These reads bypass the running digest of an object, which needs its bytes in order.
+        return read_index(
+            lambda start, end: part.store.read_file(part.entry, start, end), part.size_bytes, key, scope
+        )
