@@ -154,6 +154,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [separate-machines](separate-machines.md): Faults on separate machines
 - [neighbouring-exports](neighbouring-exports.md): Neighbouring tables from real exporters
 - [design-review](design-review.md): Design review
+- [old-fallbacks](old-fallbacks.md): A release runs only beside the one before it
 - [upgrade-check](upgrade-check.md): Upgrades, checked with the released program
 - [stored-records](stored-records.md): Every stored and signed format, with its internal names
 - [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
