@@ -5,6 +5,7 @@ once the witnesses of an earlier confirmed roster hold it, or a shard of the cha
 same rule. A witness stores only links that a gate's key has endorsed. The first link needs no confirmation.
 """
 
+import asyncio
 import functools
 from typing import Any, NamedTuple
 
@@ -22,6 +23,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
+from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
 
 # For one roster's witnesses. The request that waits for it has `CALL_TIMEOUT_SECONDS`.
 QUERY_TIMEOUT_SECONDS = 2.0
@@ -54,6 +56,16 @@ def get_confirmation_advice(chain: RosterChain) -> str:
     return "run `egressgate model recover`" if chain.enrolment.is_model_log else CONFIRMATION_ADVICE
 
 
+class _SlowQuery(NamedTuple):
+    """A query that outlasts the request which started it, so that a retry finds its answers."""
+
+    subject: tuple[
+        str, int, VerifierKey | None
+    ]  # The chain's digest, the roster's epoch and the reader's key.
+    counts: _SharedCounts
+    task: asyncio.Task[None]
+
+
 class LinkConfirmer:
     """`own_shard` is the name of the calling shard. Without it, only witnesses are asked."""
 
@@ -61,6 +73,7 @@ class LinkConfirmer:
         self._environment = environment
         self._own_shard = own_shard
         self._history = CallHistory(environment.random)
+        self._slow_queries: dict[str, _SlowQuery] = {}  # At most one for each origin.
 
     async def confirm_links(
         self,
@@ -124,6 +137,42 @@ class LinkConfirmer:
         replica_key: VerifierKey | None,
     ) -> None:
         """Ask each witness of `roster` and replica of `mirrors` that `counts` lacks, and add it there."""
+        origin, subject = chain.enrolment.origin, (chain.head_sha256, roster.epoch, replica_key)
+        # Late answers only confirm. A denial is always a fresh one.
+        slow_query = self._slow_queries.get(origin)
+        slow_counts = slow_query.counts if slow_query and slow_query.subject == subject else {}
+        if _count_held_links(roster, mirrors, slow_counts) == len(chain.notes):
+            counts.update(slow_counts)
+            return
+        has_timed_out = await self._run_query(
+            chain, roster, mirrors, counts, replica_key, QUERY_TIMEOUT_SECONDS
+        )
+        if not has_timed_out or _count_held_links(roster, mirrors, counts) or origin in self._slow_queries:
+            return
+
+        async def run_slow_query() -> None:
+            try:
+                await self._run_query(chain, roster, mirrors, slow_counts, replica_key, MAX_CALL_SECONDS)
+                if _count_held_links(roster, mirrors, slow_counts) == len(chain.notes):
+                    await asyncio.sleep(MAX_CALL_SECONDS)  # The lifetime of its answers.
+            finally:
+                del self._slow_queries[origin]
+
+        slow_counts = {}
+        self._slow_queries[origin] = _SlowQuery(subject, slow_counts, asyncio.create_task(run_slow_query()))
+
+    async def _run_query(
+        self,
+        chain: RosterChain,
+        roster: Roster,
+        mirrors: list[Mirror],
+        counts: _SharedCounts,
+        replica_key: VerifierKey | None,
+        timeout_seconds: float,
+    ) -> bool:
+        """Add the answers to `counts`, and return whether the timeout expired."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
 
         async def query_source(attempt: Attempt[_Source]) -> None:
             url, key = attempt.target
@@ -151,7 +200,7 @@ class LinkConfirmer:
                 self._history,
                 [Candidate(source) for source in sources],
                 query_source,
-                QUERY_TIMEOUT_SECONDS,
+                timeout_seconds,
                 is_enough=lambda answers: (
                     _count_held_links(roster, mirrors, counts) == len(chain.notes)
                     or len(answers.replies) == len(sources)
@@ -159,6 +208,7 @@ class LinkConfirmer:
                 fan_out="all",
                 fails_fast=True,
             )
+        return loop.time() >= deadline - MIN_OVERDUE_SECONDS  # A timer can be early.
 
     @functools.cached_property
     def _request_key(self) -> SigningKey:
