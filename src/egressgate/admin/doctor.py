@@ -21,6 +21,7 @@ from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, Trust, verify_chain
 from egressgate.ledger.revocation import compute_minimum_serials
+from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
 from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
@@ -118,7 +119,7 @@ class _Findings:
             each.subject for each in self.checks if each.kind == "peer" and each.status == "failed"
         }
         urls = [url for url in urls if url not in failed_urls]
-        self.checks += asyncio.run(doctor_checks.check_versions(tls, urls))
+        self.checks += run_event_loop(doctor_checks.check_versions(tls, urls))
 
     def complete_diagnosis(self) -> Diagnosis:
         """Probe every destination from this machine."""
@@ -126,12 +127,12 @@ class _Findings:
         addresses = [check.subject for check in checks if check.kind == "peer"]
         if self._outbound is not None:
             is_standard_by_url = {url: target.is_standard for url, target in self._destinations.items()}
-            checks = checks + asyncio.run(doctor_checks.check_outbound(self._outbound, is_standard_by_url))
+            checks = checks + run_event_loop(doctor_checks.check_outbound(self._outbound, is_standard_by_url))
             proxy_url = self._outbound.proxy_url
             addresses += [self._outbound.select_proxy(_parse_host(url)) or url for url in self._destinations]
         hosts = filter(None, map(_parse_host, addresses))
         # They come first, because a slow lookup explains the failures of other checks.
-        checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
+        checks = run_event_loop(doctor_checks.check_host_names(hosts)) + checks
         checks = list(map(self._excuse_former_shard, checks))
         rules = [
             FirewallRule(
@@ -206,25 +207,25 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     ]
     findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
-    findings.checks += asyncio.run(_check_replicas(owner))
+    findings.checks += run_event_loop(_check_replicas(owner))
     chain = owner.archive.read_chain()
     for source in ("replicas", "auditor", "owner"):  # The owner confirms withdrawals and revocations itself.
         findings.add_roster_destinations(source, chain)
-    asyncio.run(_examine_model_log(findings, auditor, ("auditor", "owner")))
+    run_event_loop(_examine_model_log(findings, auditor, ("auditor", "owner")))
     roster_urls = {each.url for each in chain.roster.witnesses}
     layout_nodes = load_site_record(directory).layout.list_nodes()
     nodes = [node for node in layout_nodes if node.role == "gate" or node.url in roster_urls]
     findings.add_versions(owner.config.tls, [node.address.url for node in nodes])
     if owner_serial := compute_minimum_serials(chain.notes).get("owner"):
         gate_urls = [node.address.url for node in nodes if node.role == "gate"]
-        findings.checks += asyncio.run(
+        findings.checks += run_event_loop(
             doctor_checks.check_revocation_files(owner.config.tls, gate_urls, owner_serial)
         )
     for node in nodes:
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
         config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)
         findings.checks.append(
-            asyncio.run(doctor_checks.check_served_certificate(owner.config.tls, node.address.url))
+            run_event_loop(doctor_checks.check_served_certificate(owner.config.tls, node.address.url))
         )
         if config.data_directory.exists():
             findings.add_local_node(config)
@@ -238,7 +239,7 @@ def _examine_site(owner_config_file: Path) -> _Findings:
             config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
             findings.not_checked += [config_name, TRAINER_CONFIG_FILE_NAME]
             findings.checks += [
-                asyncio.run(doctor_checks.check_served_certificate(owner.config.tls, node.url)),
+                run_event_loop(doctor_checks.check_served_certificate(owner.config.tls, node.url)),
                 _compare_unit_settings(load_config(directory / config_name, AccumulatorConfig), releaser),
             ]
     return findings
@@ -256,8 +257,11 @@ def _examine_accumulator(config: AccumulatorConfig) -> _Findings:
     findings = _Findings()
     findings.checks += [
         doctor_checks.check_certificate_file(config.tls),
-        asyncio.run(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}")),
-        *(asyncio.run(doctor_checks.check_served_certificate(config.tls, url)) for url in config.gate_urls),
+        run_event_loop(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}")),
+        *(
+            run_event_loop(doctor_checks.check_served_certificate(config.tls, url))
+            for url in config.gate_urls
+        ),
     ]
     return findings
 
@@ -266,7 +270,9 @@ def _examine_trainer(config: TrainerConfig) -> _Findings:
     findings = _Findings()
     findings.checks += [
         doctor_checks.check_certificate_file(config.tls),
-        asyncio.run(doctor_checks.check_served_certificate(config.tls, config.accumulator_url.rstrip("/"))),
+        run_event_loop(
+            doctor_checks.check_served_certificate(config.tls, config.accumulator_url.rstrip("/"))
+        ),
     ]
     return findings
 
@@ -275,11 +281,11 @@ def _examine_replica(config: GateConfig) -> _Findings:
     findings = _Findings(config.outbound)
     findings.add_local_node(config)
     findings.checks += [
-        asyncio.run(doctor_checks.check_peer_port(address)) for address in config.peer_addresses
+        run_event_loop(doctor_checks.check_peer_port(address)) for address in config.peer_addresses
     ]
     host, _ = parse_address(config.peer_addresses[config.member_id])
     url = Address(host, parse_address(config.listen)[1]).url
-    findings.checks.append(asyncio.run(doctor_checks.check_served_certificate(config.tls, url)))
+    findings.checks.append(run_event_loop(doctor_checks.check_served_certificate(config.tls, url)))
     # A replica that is not serving yet has only the roster that the site joined with.
     chain = _fetch_chain(findings, config.tls, [url]) or verify_chain(
         read_json_file(config.bootstrap_file, Bootstrap).roster_notes
@@ -292,7 +298,7 @@ def _examine_witness(config: WitnessConfig) -> _Findings:
     findings = _Findings(config.outbound)
     findings.add_local_node(config)
     findings.checks.append(
-        asyncio.run(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}"))
+        run_event_loop(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}"))
     )
     findings.add_versions(config.tls, [f"https://{config.listen}"])
     findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
@@ -309,7 +315,7 @@ def _examine_client(config: SiteClientConfig) -> _Findings:
     if isinstance(config, AuditorConfig):
         if chain is not None:
             findings.add_roster_destinations("auditor", chain)
-        asyncio.run(_examine_model_log(findings, config))
+        run_event_loop(_examine_model_log(findings, config))
     return findings
 
 
@@ -351,7 +357,7 @@ def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> Ro
         async with create_internal_client(tls, ["gate"]) as http:
             return await asyncio.gather(*(check_replica(http, url) for url in urls))
 
-    findings.checks += [check for checks in asyncio.run(check_replicas()) for check in checks]
+    findings.checks += [check for checks in run_event_loop(check_replicas()) for check in checks]
     findings.add_versions(tls, urls)
     return max(chains, key=lambda chain: len(chain.notes), default=None)
 
