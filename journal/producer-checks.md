@@ -32,6 +32,9 @@ Each let one row decide, because a writer without rows stores nothing. A misspel
 A null member of an undeclared struct is now filled with zeros by the reader, which knows the plan. The struct's type is inferred from other rows, so `release` also had to
 refuse a type that lacks a tensor. Otherwise one unit's cell would have decided whether another's row counts.
 
+At first, `equal_rows = "never"` compared parts only as whole files, so a restarted agent with other batch boundaries still counted twice at a site that had done what the message asked.
+The search for each file's first row now covers a table's parts if any lacks a name (`readers/part_rows.py`). For 1,000 parts of 100 rows, it takes the pass from 0.6 to 1.9 CPU s after `write_rows`, and from 0.3 to 4.0 after `write_table`.
+
 ## Cost
 
 CPU time on a busy machine, from `benchmarks.agent_writes` with 100 rows and 40 queries, and from 50 rows of 1,081,344 values in memory-backed files. One or two runs each.
@@ -48,4 +51,4 @@ The last two rows pay for the search for a NaN, which is two integer maxima with
 ## What remains
 
 Until a site declares, any unchecked file holds its day back, so the only row of a rare producer without `plan` still decides. Requiring the settings at every site would close that, and make `plan` pointless.
-With `equal_rows = "never"`, unnamed parts are compared only as whole files, so an agent that repeats its rows in other batches needs `row_id_column`.
+Parts of `write_rows` are not compared with those of `write_table`, like any two formats.

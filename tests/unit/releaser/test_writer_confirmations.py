@@ -176,3 +176,36 @@ def test_retry_that_a_sealed_day_confirmed_is_not_replaced(tmp_path: Path) -> No
     (writer.directory / "_SUCCESS").unlink()
     write_unit(tmp_path, "b")
     assert compute_values(COUNT_PLAN, tmp_path) == {"q": [2]}
+
+
+@pytest.mark.parametrize("length", [2, 8, 100])
+@pytest.mark.parametrize("table_name", [None, "g"])
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_rows_that_a_restarted_agent_repeats_in_other_batches_are_refused(
+    tmp_path: Path, is_arrow: bool, table_name: str | None, length: int
+) -> None:
+    def write_batch(start: int, end: int) -> None:
+        columns = {"unit": ["u"] * (end - start), "x": [[index / 2] * length for index in range(start, end)]}
+        writer.write_table(pa.table(columns) if is_arrow else columns, table_name=table_name)
+
+    def count_rows() -> int:
+        files, options = find_outcome_files(tmp_path), ReadOptions(is_unattended=True, has_distinct_rows=True)
+        return compute_file_totals(encode_plan(plan), files, options=options).diagnostics.row_count
+
+    plan = build_plan(Query(name="q", kind="count", table=table_name, clip_norm=1))
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    write_batch(0, 20)
+    write_batch(20, 30)
+    assert count_rows() == 30  # The rows differ only in a vector that no query reads.
+    write_batch(25, 40)
+    with pytest.raises(InputError, match="first row occurs again"):
+        count_rows()
+
+
+def test_rows_that_differ_only_in_values_that_a_part_omits_are_no_repetition(tmp_path: Path) -> None:
+    cells = [np.zeros(100), np.zeros((10, 10)), np.ones((10, 10))]
+    for batch in (cells[:2], [cells[2], np.ones(100)]):
+        OutcomeWriter(tmp_path, WINDOW).write_rows([{"unit": "u", "x": x} for x in batch], table_name="g")
+    plan = build_plan(Query(name="q", kind="count", table="g", clip_norm=1))
+    files, options = find_outcome_files(tmp_path), ReadOptions(is_unattended=True, has_distinct_rows=True)
+    assert compute_file_totals(encode_plan(plan), files, options=options).diagnostics.row_count == 4

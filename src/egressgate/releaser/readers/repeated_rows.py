@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -24,8 +24,10 @@ from egressgate.releaser.readers import arrow, delimited, json_lines
 from egressgate.releaser.readers.arrow_messages import FileRange, read_messages
 from egressgate.releaser.readers.base import DamagedFileError, build_index_columns
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
+from egressgate.releaser.readers.part_rows import read_comparable_rows
 from egressgate.releaser.readers.segments import attribute_errors
 from egressgate.releaser.sources.concurrency import check_cancellation
+from egressgate.releaser.sources.copies import is_unnamed_part
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.keys import is_counted_time
 from egressgate.releaser.sums.layout import Layout
@@ -34,6 +36,7 @@ from egressgate.releaser.sums.layout import Layout
 _PARQUET_BATCH_ROW_COUNT, _PARQUET_BUFFER_SIZE_BYTES = 64, 2**16
 _ROW_GROUP_MEMORY_DIVISOR = 4
 _BATCH_VALUE_COUNT, _CONVERTED_ROW_COUNT = 2**20, 1024
+_PART_FORMATS = "egrows", "egtable"
 _BLANK_KEYS = None, b"{}"  # Such a row has no unit, so it is no outcome.
 
 
@@ -47,10 +50,12 @@ def refuse_repeated_rows(
 ) -> None:
     groups = defaultdict(list)
     for file in files:
-        if file.format in ("csv", "jsonl", "parquet", "arrow") and not file.is_in_memory:
+        if file.format in ("csv", "jsonl", "parquet", "arrow", *_PART_FORMATS) and not file.is_in_memory:
             groups[file.format, frozenset(file.partition_values.items())].append(file)
     for group in groups.values():
-        _search_group(group, layout, cancellation)
+        # A repeated write replaces a part that has a name.
+        if group[0].format not in _PART_FORMATS or any(map(is_unnamed_part, group)):
+            _search_group(group, layout, cancellation)
 
 
 def _search_group(files: Sequence[OutcomeFile], layout: Layout, cancellation: threading.Event | None) -> None:
@@ -83,33 +88,32 @@ def _read_tables(file: OutcomeFile, layout: Layout) -> Generator[pa.Table | pa.R
     elif file.format == "jsonl":
         yield from json_lines.read_lines(file)
     elif file.format == "arrow":
-        yield from _read_arrow_batches(file, layout)
+        with file.open_random_access() as source:
+            yield from _read_arrow_batches(file, layout, FileRange(source, 0, file.size_bytes))
+    elif file.format in _PART_FORMATS:
+        yield from read_comparable_rows(file, layout, partial(_read_arrow_batches, file, layout))
     else:
         yield from _read_parquet_batches(file, layout.options.memory_limit_mib * 2**20)
 
 
-def _read_arrow_batches(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+def _read_arrow_batches(file: OutcomeFile, layout: Layout, content: FileRange) -> Iterator[pa.RecordBatch]:
     """Rows with an unread column that the reader refuses, as for its size, are not known to be equal."""
-    with file.open_random_access() as source:
-        content = FileRange(source, 0, file.size_bytes)
-        max_size_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
-        if not file.is_local and file.size_bytes <= max_size_bytes // 4:  # Each batch would take requests.
-            content = content.load_content()
-        schema, *_ = read_messages(content)
-        names = tuple(map(normalize_label, schema.names))
-        if len(set(names)) < len(names) or not all(map(_is_comparable_type, schema.types)):
-            return
-        names += tuple(map(normalize_label, find_range_indexes((schema.metadata or {}).get(METADATA_KEY))))
-        try:
-            for item in arrow.read_batches(
-                content, file, replace(layout, column_names=names), max_size_bytes
-            ):
-                if isinstance(item, pa.RecordBatch):
-                    yield item
-        except FileChangedError:
-            raise
-        except (InputError, pa.ArrowNotImplementedError, pa.ArrowInvalid, DamagedFileError):
-            return
+    max_size_bytes = layout.options.memory_limit_mib * 2**20 // _ROW_GROUP_MEMORY_DIVISOR
+    if not file.is_local and content.size_bytes <= max_size_bytes // 4:  # Each batch would take requests.
+        content = content.load_content()
+    schema, *_ = read_messages(content)
+    names = tuple(map(normalize_label, schema.names))
+    if len(set(names)) < len(names) or not all(map(_is_comparable_type, schema.types)):
+        return
+    names += tuple(map(normalize_label, find_range_indexes((schema.metadata or {}).get(METADATA_KEY))))
+    try:
+        for item in arrow.read_batches(content, file, replace(layout, column_names=names), max_size_bytes):
+            if isinstance(item, pa.RecordBatch):
+                yield item
+    except FileChangedError:
+        raise
+    except (InputError, pa.ArrowNotImplementedError, pa.ArrowInvalid, DamagedFileError):
+        return
 
 
 def _is_comparable_type(data_type: pa.DataType) -> bool:

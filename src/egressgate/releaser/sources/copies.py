@@ -39,6 +39,10 @@ _MAX_COINCIDENT_ROW_COUNT = 9
 _MIN_REPEATED_EXPORT_ROW_COUNT = 100
 
 
+def is_unnamed_part(file: OutcomeFile) -> bool:
+    return _GENERATED_NAME_PATTERN.fullmatch(posixpath.basename(file.path)) is not None
+
+
 def find_copies(
     files: Sequence[OutcomeFile],
     row_counts: Mapping[OutcomeFile, int],
@@ -56,8 +60,9 @@ def find_copies(
 
     def get_key(file: OutcomeFile) -> Hashable:
         name, row_count = posixpath.basename(file.path), row_counts[file]
-        is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
-        may_coincide = is_own_part and not has_distinct_rows
+        may_coincide = (
+            not has_distinct_rows and row_count <= _MAX_COINCIDENT_ROW_COUNT and is_unnamed_part(file)
+        )
         return row_count, _select_partitions(file, column_names), name if may_coincide else None
 
     def group_candidates(keys: Mapping[OutcomeFile, Hashable]) -> list[list[OutcomeFile]]:
