@@ -3,11 +3,18 @@
 # ruff: noqa: PTH102, PTH105, PTH108, PTH116, PTH208
 
 import contextlib
+import errno
+import fcntl
+import mmap
 import os
+import threading
 from pathlib import Path
 
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.files import read_descriptor_range, sync_directory
+
+_DIRECT_BUFFER_BYTES = 2 * 2**20
+_thread_state = threading.local()
 
 
 class LocalDirectory:
@@ -46,11 +53,25 @@ class LocalDirectory:
         return await self._pool.run_job(read_in_thread)
 
     async def write_range(self, name: str, offset: int, data: bytes) -> None:
-        await self._pool.run_job(lambda: _write_and_close(self._open_for_writing(name), offset, data))
+        def write_in_thread() -> None:
+            descriptor = self._open_for_writing(name)
+            try:
+                _write_all(descriptor, offset, memoryview(data))
+            finally:
+                os.close(descriptor)
+
+        await self._pool.run_job(write_in_thread)
 
     async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
-        path = self._prefix + name
-        await self._pool.run_job(lambda: _write_and_close(os.open(path, os.O_WRONLY), offset, data))
+        def write_in_thread() -> None:
+            descriptor = os.open(self._prefix + name, os.O_WRONLY)
+            try:
+                written_bytes = _write_whole_pages(descriptor, offset, data)
+                _write_all(descriptor, offset + written_bytes, data[written_bytes:])
+            finally:
+                os.close(descriptor)
+
+        await self._pool.run_job(write_in_thread)
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         def sync_in_thread() -> None:
@@ -94,10 +115,29 @@ class LocalDirectory:
         self._was_synced = True
 
 
-def _write_and_close(descriptor: int, offset: int, data: bytes | memoryview) -> None:
+def _write_all(descriptor: int, offset: int, data: memoryview) -> None:
+    written_bytes = 0
+    while written_bytes < len(data):
+        written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
+
+
+def _write_whole_pages(descriptor: int, offset: int, data: memoryview) -> int:
+    """Write a prefix of `data` with `O_DIRECT`, and return its size. It is 0 if the file system refuses that.
+
+    Filling the page cache can cost more than TLS and hashing together (journal/ingest-files.md).
+    """
+    if (buffer := getattr(_thread_state, "buffer", None)) is None:
+        buffer = _thread_state.buffer = memoryview(mmap.mmap(-1, _DIRECT_BUFFER_BYTES, mmap.MAP_PRIVATE))
+    written_bytes, end = 0, len(data) - len(data) % mmap.PAGESIZE
     try:
-        view, written_bytes = memoryview(data), 0
-        while written_bytes < len(view):
-            written_bytes += os.pwrite(descriptor, view[written_bytes:], offset + written_bytes)
-    finally:
-        os.close(descriptor)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        while written_bytes < end:
+            size_bytes = min(end - written_bytes, len(buffer))
+            buffer[:size_bytes] = data[written_bytes : written_bytes + size_bytes]  # For its alignment.
+            written_bytes += os.pwrite(descriptor, buffer[:size_bytes], offset + written_bytes)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    if written_bytes < len(data):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    return written_bytes
