@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Mapping
 
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.api.vendor import READ_SITE_CHUNKS, SiteChunksRequest
+from egressgate.api.vendor import MAX_SITE_CHUNK_COUNT, READ_SITE_CHUNKS, SiteChunksRequest
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.lineage.manifest import Manifest, compute_staleness
@@ -48,7 +48,7 @@ class FileReader:
         # Each download takes one. A new window would start every file with requests of one chunk.
         self._idle_windows = asyncio.Queue[TransferWindow]()
         for _ in range(MAX_CONCURRENT_FILE_COUNT):
-            self._idle_windows.put_nowait(TransferWindow())
+            self._idle_windows.put_nowait(TransferWindow(max_range_length=MAX_SITE_CHUNK_COUNT))
 
     async def read_files(self, sites: Iterable[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
         """Add each release that has a file to the store, or set the `error` of its read."""
@@ -124,7 +124,10 @@ async def download_release_file(
     timeout_seconds: float,
     window: TransferWindow | None = None,
 ) -> int:
-    """Return the payload's address, or raise `NotFoundError` if no replica has it."""
+    """Return the payload's address, or raise `NotFoundError` if no replica has it.
+
+    The chunk digests determine its bytes, so the whole digest is not checked.
+    """
     file = PayloadFile(
         size_bytes=chunk_list.size_bytes,
         chunk_digests=chunk_list.chunk_digests,
@@ -148,5 +151,4 @@ async def download_release_file(
         spool.write_bytes(address + file.locate_chunks(chunks).start, data)
 
     await download_chunks(file, copy_range, timeout_seconds, fails_fast=True, window=window)
-    file.verify_digest(spool.compute_digest(address, file.size_bytes))
     return address

@@ -25,7 +25,7 @@ from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
@@ -52,6 +52,7 @@ WindowState = Literal[
     "withdrawn",
     "removed",
 ]
+MAX_SITE_CHUNK_COUNT = 32  # In one reply of `READ_SITE_CHUNKS`.
 
 
 class SitesRequest(Message, frozen=True, kw_only=True):
@@ -102,6 +103,11 @@ class SiteChunksRequest(Message, frozen=True, kw_only=True):
     index: Count  # Of a release that has a payload file.
     start: ChunkIndex
     end: ChunkIndex
+
+
+class SiteChunks(Message, frozen=True, kw_only=True):
+    # The requested chunks, concatenated, or nothing if no replica has them.
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_SITE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
 
 
 class PlanRequest(Message, frozen=True, kw_only=True):
@@ -238,7 +244,7 @@ READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs, headers=((FIL
 # The same without the unavailable sites.
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
-READ_SITE_CHUNKS = Endpoint("/v1/site-chunks", SiteChunksRequest, Chunks)  # Empty if no replica has them.
+READ_SITE_CHUNKS = Endpoint("/v1/site-chunks", SiteChunksRequest, SiteChunks)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
 READ_WINDOW_STATUS = Endpoint("/v1/window-status", StatusRequest, WindowStatuses)
 READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)

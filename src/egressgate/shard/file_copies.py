@@ -15,6 +15,7 @@ from egressgate.shard.file_writes import FileWrites
 from egressgate.shard.payload_stores import Position
 from egressgate.shard.peer_messages import WORKERS_FEATURE, ForwardsReply, ForwardsRequest
 from egressgate.shard.peers import Peer
+from egressgate.shard.pending_forwards import PendingForwards
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.quota import SiteQuota
 from egressgate.shard.timing import COPY_WAIT_SECONDS
@@ -41,7 +42,9 @@ class _Copy:
 class FileCopier:
     """A failure of a task that `spawn` starts must stop the replica."""
 
-    def __init__(self, quorum: Quorum, quota: SiteQuota, peer_files: PeerFiles, spawn: Spawn) -> None:
+    def __init__(
+        self, quorum: Quorum, quota: SiteQuota, forwards: PendingForwards, peer_files: PeerFiles, spawn: Spawn
+    ) -> None:
         self.copies: dict[str, dict[Peer, _Copy]] = {}  # By key and source.
         self.started_count = 0
         self.refused_count = 0  # Of those, the ones that ended at a file for which this replica has no space.
@@ -50,6 +53,7 @@ class FileCopier:
         self._quorum = quorum
         self._store = quorum.store
         self._quota = quota
+        self._forwards = forwards
         self._peer_files = peer_files
         self._spawn = spawn
         self._changes: weakref.WeakValueDictionary[str, FileChanges] = weakref.WeakValueDictionary()
@@ -104,7 +108,7 @@ class FileCopier:
         """After a failure, the next exchange starts another copy."""
         changes = self.open_changes(key)
         with contextlib.suppress(EgressGateError):
-            # A forward ends within its timeout, and no file below `ends` gets a new one from a usual upload.
+            # A forward ends within its timeout, and an upload that adds no chunk expires.
             while files := self._list_missing_files(key, copy):
                 self._require_space(key, files[0][0])
                 forwarded = await self._fetch_forwarded_positions(key)
@@ -132,8 +136,8 @@ class FileCopier:
         ]
 
     async def _fetch_forwarded_positions(self, key: str) -> set[Position]:
-        """Return the leaves of which a peer, which need not be the source, is still forwarding a range."""
-        positions: set[Position] = set()
+        """Return the leaves of which a gate, or a peer that need not be the source, is sending a range."""
+        positions = set(self._forwards.list_uploads(key))
 
         async def ask_peer(peer: Peer) -> None:
             with contextlib.suppress(UnavailableError, TimeoutError):

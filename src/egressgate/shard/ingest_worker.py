@@ -1,4 +1,4 @@
-"""The logic of an ingest worker, which hashes, writes and forwards chunks so that the state process need not.
+"""The logic of an ingest worker, which moves and hashes chunks so that the state process need not.
 
 A worker has no durable state and no key. Its grants are a cache: the state process judges every write again.
 """
@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty
 from egressgate.api.payloads import ChunkIndex
 from egressgate.api.shard import DELIVER_CHUNKS
+from egressgate.api.vendor import OPERATOR_ROLES, READ_SITE_CHUNKS, SiteChunks, SiteChunksRequest
 from egressgate.errors import EgressGateError, FormatError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
-from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
 from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.shard import worker_calls as calls
 from egressgate.shard.disk_store import DiskRangeStore
@@ -29,10 +30,12 @@ from egressgate.transport.error_body import encode_error
 from egressgate.transport.heartbeats import hold_reply
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router, has_json_body
-from egressgate.transport.rpc import check_request_size, decode_body
+from egressgate.transport.rpc import Call, Endpoint, Reply, check_request_size, decode_body
 from egressgate.transport.signed import verify_request
 
 MAX_GRANT_COUNT = 1024  # In each of a worker's two caches.
+# A worker also relays small requests, which wait while it hashes this many chunks, for about 1 ms.
+_HASH_STEP_CHUNK_COUNT = 12
 _MAX_ATTEMPT_COUNT = 3  # A write is repeated after its grant has ended.
 _GRANT_ENDED_DETAIL = "the payload file was replaced during each attempt to write it"
 _ABSENT_FIELD = msgspec.Raw()
@@ -93,7 +96,7 @@ class _GrantCache(Generic[Decision]):
 class IngestWorker:
     """Implements `WorkerService`."""
 
-    paths = frozenset([DELIVER_CHUNKS.path])
+    paths = frozenset([DELIVER_CHUNKS.path, READ_SITE_CHUNKS.path])
 
     def __init__(self, settings: IngestSettings, environment: WorkerEnvironment) -> None:
         self._settings = settings
@@ -107,6 +110,7 @@ class IngestWorker:
         self._router.add_raw(
             "POST", DELIVER_CHUNKS.path, self._serve_upload, None, DELIVER_CHUNKS.max_request_bytes
         )
+        self._router.add_endpoint(READ_SITE_CHUNKS, self._serve_read, OPERATOR_ROLES)
         environment.peers.set_bulk_handler(self._handle_bulk_call)
 
     async def run(self) -> None:
@@ -134,7 +138,7 @@ class IngestWorker:
 
     async def serve_member(self, request: WorkerRequest) -> bytes:
         if isinstance(request, CompleteRangeRequest):
-            return await self._read_range(request)
+            return await self._read_range(request.key, request.file, range(request.start, request.end))
         await self._store_forward(request)
         return b""
 
@@ -147,7 +151,10 @@ class IngestWorker:
 
     async def _serve_upload(self, request: Request) -> Response:
         # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-        signer, digest = await verify_request(request, self._settings.shard)
+        is_large = len(request.body) > _HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES
+        signer, digest = await verify_request(
+            request, self._settings.shard, self._environment.run_in_worker if is_large else None
+        )
         if request.record_signer is not None:
             request.record_signer(signer.public_key)
         upload = calls.VerifiedUpload(signer.encode(), digest, has_json_body(request), b"", 0)
@@ -180,7 +187,7 @@ class IngestWorker:
             return decision.response
         # 2. The chunks are those of the entry. No other replica hashes them.
         try:
-            grant.file.verify_chunks(start, data)
+            await _verify_in_steps(grant.file, start, data)
         except VerificationError as error:
             return await self._refuse_upload(upload, grant.key, error)
         # 3. Write and forward them. A crash here leaves bytes that do not count, and the gate repeats them.
@@ -226,12 +233,23 @@ class IngestWorker:
                 return
         raise UnavailableError(_GRANT_ENDED_DETAIL)
 
-    async def _read_range(self, request: CompleteRangeRequest) -> bytes:
-        """The caller then asks the state process, which finds out why this worker has sent nothing."""
+    async def _serve_read(self, message: SiteChunksRequest, request: Request) -> SiteChunks:
+        async def call_as_client(endpoint: Endpoint[SiteChunksRequest, Reply]) -> Reply:
+            call = Call(endpoint, message, None)
+            relayed = replace(call.request, peer=request.peer, send_heartbeat=request.send_heartbeat)
+            return call.decode_reply(await self._environment.send_to_state(relayed))
+
+        if (file := (await call_as_client(calls.AUTHORIZE_READ)).file) is None:
+            return SiteChunks(data=b"")
+        if data := await self._read_range(message.origin, file, range(message.start, message.end)):
+            return SiteChunks(data=data)
+        return await call_as_client(calls.RECOVER_CHUNKS)
+
+    async def _read_range(self, key: str, file: PayloadFile, chunks: range) -> bytes:
+        """Return nothing unless a complete file has them intact. Only the state process can tell why not."""
         with contextlib.suppress(OSError, VerificationError):
-            chunks = range(request.start, min(request.end, request.start + MAX_DELIVERY_CHUNK_COUNT))
-            data = await self._store.read_range(request.key, request.file, chunks)
-            if request.file.verify_chunks(request.start, data) == chunks:
+            data = await self._store.read_range(key, file, chunks)
+            if await _verify_in_steps(file, chunks.start, memoryview(data)) == chunks:
                 return data
         return b""
 
@@ -258,6 +276,17 @@ class IngestWorker:
         except OSError as error:
             failure = (error.errno or 0, error.strerror or type(error).__name__)
         return calls.WrittenRange(grant, chunks.start, chunks.stop, failure)
+
+
+async def _verify_in_steps(file: PayloadFile, start: int, data: memoryview) -> range:
+    """Like `PayloadFile.verify_chunks`, but other tasks run meanwhile."""
+    chunks = file.find_chunks(start, len(data))
+    for index in chunks[::_HASH_STEP_CHUNK_COUNT]:
+        if index > start:
+            await asyncio.sleep(0)
+        offset = (index - start) * CHUNK_SIZE_BYTES
+        file.verify_chunks(index, data[offset : offset + _HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES])
+    return chunks
 
 
 def _split_delivery(

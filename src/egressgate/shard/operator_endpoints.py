@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
-from egressgate.api.payloads import Chunks
 from egressgate.api.site_removal import READ_REMOVAL_STATUS, RemovalStatus, RemovalStatusRequest
 from egressgate.api.targeted_proposals import (
     MAX_TARGETED_SIZE_BYTES,
@@ -23,6 +22,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import verify_any_signer
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.operator_links import OperatorLinks
 from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
@@ -31,6 +31,7 @@ from egressgate.shard.records import StoreProposal, StoreTargetedProposals, enco
 from egressgate.shard.removed_sites import enforce_removal, find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.retention import RetentionClock
+from egressgate.shard.segments import LoggedFile
 from egressgate.shard.site_status import build_window_status
 from egressgate.shard.snapshot import (
     ERASURE_KEY_PREFIX,
@@ -40,6 +41,7 @@ from egressgate.shard.snapshot import (
     Snapshot,
 )
 from egressgate.shard.store import MAX_CONFLICT_COUNT
+from egressgate.shard.worker_calls import AUTHORIZE_READ, RECOVER_CHUNKS, ReadGrant
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
@@ -60,7 +62,8 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_SITE_LOGS, self._read_site_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_MIRRORED_LOGS, self._read_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
-        router.add_endpoint(vendor.READ_SITE_CHUNKS, self._read_chunks, vendor.OPERATOR_ROLES)
+        router.add_endpoint(AUTHORIZE_READ, self._authorize_read, vendor.OPERATOR_ROLES)
+        router.add_endpoint(RECOVER_CHUNKS, self._recover_chunks, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
@@ -161,16 +164,29 @@ class OperatorEndpoints:
             logs.append(log)
         return logs
 
-    async def _read_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> Chunks:
+    async def _authorize_read(self, request: vendor.SiteChunksRequest, _: Request) -> ReadGrant:
+        logged = await self._confirm_file(request)
+        return ReadGrant(logged.file if logged and not logged.is_erased else None)
+
+    async def _recover_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> vendor.SiteChunks:
+        if (logged := await self._confirm_file(request)) is None:
+            return vendor.SiteChunks(data=b"")
+        parts, chunks = [], range(request.start, request.end)
+        for offset in range(0, len(chunks), MAX_RANGE_CHUNK_COUNT):
+            part_chunks = chunks[offset : offset + MAX_RANGE_CHUNK_COUNT]
+            if not (part := await self._replica.file_repairer.read_chunks(logged, part_chunks)):
+                return vendor.SiteChunks(data=b"")
+            parts.append(part)
+        return vendor.SiteChunks(data=b"".join(parts))
+
+    async def _confirm_file(self, request: vendor.SiteChunksRequest) -> LoggedFile | None:
+        if (chunk_count := request.end - request.start) > vendor.MAX_SITE_CHUNK_COUNT:
+            raise InputError(f"a request has at most {vendor.MAX_SITE_CHUNK_COUNT} chunks, not {chunk_count}")
         await self._confirm_erasures([request.origin])
         mirrors = (await self._replica.confirm_state(request.origin)).list_site_mirrors()
         await self._retention.advance_sites([request.origin])
         mirror = next((each for each in mirrors if each.generation == request.generation), None)
-        if (logged := self._store.segments.find_file(mirror, request.index, 0)) is None:
-            return Chunks(data=b"")
-        return Chunks(
-            data=await self._replica.file_repairer.read_chunks(logged, range(request.start, request.end))
-        )
+        return self._store.segments.find_file(mirror, request.index, 0)
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
         await self._confirm_erasures(origins := [item.origin for item in request.ranges])

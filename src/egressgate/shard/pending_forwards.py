@@ -4,7 +4,7 @@ import asyncio
 
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.payload_stores import Position
-from egressgate.shard.timing import RANGE_TIMEOUT_SECONDS
+from egressgate.shard.timing import COPY_WAIT_SECONDS, RANGE_TIMEOUT_SECONDS
 from egressgate.shard.worker_calls import ForwardReport
 
 
@@ -14,6 +14,20 @@ class PendingForwards:
         # By worker ID, the oldest first: its last report, and when that expires. The worker may be dead.
         self._reports: dict[int, tuple[ForwardReport, float]] = {}
         self._positions: dict[tuple[int, str], list[Position]] = {}  # By member ID and key.
+        # By key and leaf, the oldest first: the time of the last step of a gate's unfinished upload.
+        self._upload_times: dict[tuple[str, Position], float] = {}
+
+    def record_upload(self, key: str, position: Position, *, is_finished: bool) -> None:
+        """A worker reports a range only after its write, and by then a peer may have the whole file."""
+        self._upload_times.pop((key, position), None)
+        if not is_finished:
+            self._expire_uploads()
+            self._upload_times[key, position] = asyncio.get_running_loop().time()
+
+    def list_uploads(self, key: str) -> list[Position]:
+        """Return the leaves of `key` whose files a gate is sending to this replica, and so to its peers."""
+        self._expire_uploads()
+        return [position for upload_key, position in self._upload_times if upload_key == key]
 
     def record_report(self, report: ForwardReport) -> None:
         earlier, _ = self._reports.get(report.worker_id, (None, 0.0))
@@ -37,6 +51,11 @@ class PendingForwards:
 
     async def wait_for_member(self, member_id: int, key: str, timeout_seconds: float) -> None:
         await self._changes.wait_until(lambda: not self.list_positions(member_id, key), timeout_seconds)
+
+    def _expire_uploads(self) -> None:
+        times, expiry_time = self._upload_times, asyncio.get_running_loop().time() - COPY_WAIT_SECONDS
+        while times and times[leaf := next(iter(times))] <= expiry_time:
+            del times[leaf]
 
     def _rebuild_index(self) -> None:
         self._positions = {}

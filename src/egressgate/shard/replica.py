@@ -123,7 +123,9 @@ class ShardReplica:
         self.peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
         self.transfers = MirrorTransfers(self.store, self.log, self.quota.check_copy)
         self.pending_forwards = PendingForwards()
-        self.file_copier = FileCopier(self._quorum, self.quota, peer_files, self._spawn_task)
+        self.file_copier = FileCopier(
+            self._quorum, self.quota, self.pending_forwards, peer_files, self._spawn_task
+        )
         self.file_quorum = FileQuorum(
             self._quorum,
             self.file_copier,
@@ -355,7 +357,8 @@ class ShardReplica:
             self.log.require_loaded()
             return MissingFiles(self.store.files.find_first_missing_indexes())
         if isinstance(request, ForwardsRequest):
-            return ForwardsReply(self.pending_forwards.list_positions(peer.member_id, request.key))
+            forwards, key = self.pending_forwards, request.key
+            return ForwardsReply(forwards.list_positions(peer.member_id, key) + forwards.list_uploads(key))
         if isinstance(request, CopyRequest):
             self.model_file_stager.start_copy(peer, call_id, request)
             return None

@@ -99,6 +99,7 @@ class UploadEndpoints:
             await replica.file_quorum.require_copies(read.snapshot, *position)
         replica.quota.reserve_upload(key, position)
         if size_bytes and (grant := await self._writes.grant_write(key, position, file)):
+            replica.pending_forwards.record_upload(key, position, is_finished=False)
             return grant
         missing = await self._writes.list_missing_chunks(key, position, file)
         return await self._build_reply(key, delivery, signer, missing, send_heartbeat)
@@ -116,7 +117,12 @@ class UploadEndpoints:
             )
             if (missing := await self._writes.accept_range(report.written)) is None:
                 return calls.UploadDecision()
-            await self._charge_waste(grant.key, upload.size_bytes if is_repeated else 0)
+            if is_repeated:
+                await self._charge_waste(grant.key, upload.size_bytes)
+            else:
+                self._replica.pending_forwards.record_upload(
+                    grant.key, grant.position, is_finished=not missing
+                )
             if not report.is_on_majority:  # A replica that is cut off must send the gate to another one.
                 await self._replica.confirm_state(grant.key)
             reply = await self._build_reply(grant.key, delivery, signer, missing, call.send_heartbeat)

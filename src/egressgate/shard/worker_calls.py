@@ -1,4 +1,4 @@
-"""The calls from an ingest worker to its state process. No message has bytes of a payload.
+"""The calls from an ingest worker to its state process. Only `RECOVER_CHUNKS` carries bytes of a payload.
 
 Both are of one release, so these messages have no version.
 """
@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty
+from egressgate.api.vendor import SiteChunks, SiteChunksRequest
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.payload_stores import Position, WriteGrant
 from egressgate.transport.interfaces import Response
@@ -85,6 +86,10 @@ class RangeAcceptance(_WorkerMessage, frozen=True):
     is_complete: bool
 
 
+class ReadGrant(_WorkerMessage, frozen=True):
+    file: PayloadFile | None  # None if no stored leaf names one, or if it is erased.
+
+
 class CopyJob(_WorkerMessage, frozen=True):
     """Copy the chunks from `start` up to `end` from a worker of `member_id`, which has the whole file."""
 
@@ -112,6 +117,10 @@ REPORT_FORWARDS = Endpoint("/worker/report-forwards", ForwardReport, Empty, _MAX
 # The same steps for a range that another replica has forwarded.
 AUTHORIZE_FORWARD = Endpoint("/worker/authorize-forward", ForwardedFile, ForwardDecision, _MAX_CALL_BYTES)
 ACCEPT_FORWARD = Endpoint("/worker/accept-forward", WrittenRange, RangeAcceptance, _MAX_CALL_BYTES)
+# An operator's read. The worker passes on that client's identity, so these two need the role operator.
+AUTHORIZE_READ = Endpoint("/worker/authorize-read", SiteChunksRequest, ReadGrant)
+# For a worker that cannot read the chunks. The state process repairs the file from its peers.
+RECOVER_CHUNKS = Endpoint("/worker/recover-chunks", SiteChunksRequest, SiteChunks)
 # The first call waits until there is a job.
 TAKE_COPY_JOB = Endpoint("/worker/take-copy-job", Empty, CopyJobReply)
 FINISH_COPY_JOB = Endpoint("/worker/finish-copy-job", CopyJobResult, Empty, _MAX_CALL_BYTES)

@@ -38,7 +38,7 @@ class SimulatedWorker:
         self.max_step_seconds = MAX_STEP_SECONDS
         self.bulk_handler: BulkHandler
         self._pool = pool
-        disk = FakeDisk(pool.drive)
+        self.disk = disk = FakeDisk(pool.drive)
         disk.wait_for_write = self._wait_for_step
         self.process.exit_callbacks.append(disk.detach)
         environment = WorkerEnvironment(

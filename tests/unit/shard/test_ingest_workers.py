@@ -9,8 +9,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from egressgate.aggregator.versions import merge_releases
 from egressgate.api import shard
-from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.api.vendor import READ_SITE_CHUNKS, SiteChunksRequest
+from egressgate.errors import AuthorizationError, InputError, UnavailableError
 from egressgate.ledger import payload_file
 from egressgate.ledger.commands import Erase
 from egressgate.limits import CHUNK_SIZE_BYTES
@@ -18,6 +20,7 @@ from egressgate.node.peer_files import PeerFiles
 from egressgate.shard import worker_calls
 from egressgate.shard.file_copies import FileCopier
 from egressgate.shard.file_forwarding import ChunkForwarder
+from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.quota import SiteQuota
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.service import ShardService
@@ -233,6 +236,31 @@ async def test_false_whole_digest_is_stored_and_another_site_with_the_same_diges
     assert get_payload(other_site, index)[0] == file
     assert (await vendor.deliver_log(other_site)).missing_indexes == (index,)
     assert await read_chunk(vendor, other_site, index, 0) == b""
+    assert (await merge_releases(vendor.session, "first")).release_count == 2
+
+
+async def read_as_operator(vendor, index, chunks, http=None):
+    request = SiteChunksRequest(
+        origin=vendor.enrolments[0].origin, generation=0, index=index, start=chunks.start, end=chunks.stop
+    )
+    url = vendor.shards[0][0].url
+    return (await call_endpoint(http or vendor.session.http, url, READ_SITE_CHUNKS, request, 30)).data
+
+
+@simulate_vendor(site_count=1)
+async def test_worker_serves_an_operator_alone_and_never_a_damaged_chunk(vendor):
+    index, drive = await deliver_wide_night(vendor), vendor.shards[0][0].drive
+    file, payload = get_payload(vendor.sites[0], index)
+    with mock.patch.object(ShardFileRepairer, "read_chunks") as read_in_state_process:
+        assert await read_as_operator(vendor, index, range(CHUNK_COUNT)) == payload
+    read_in_state_process.assert_not_called()
+    with pytest.raises(AuthorizationError):
+        await read_as_operator(vendor, index, range(1), vendor.world.create_client("site"))
+    with pytest.raises(InputError, match="at most 32 chunks"):
+        await read_as_operator(vendor, index, range(33))
+    drive.flip_bit(next(path for path in drive.files if path.endswith(file.name)), 8 * len(payload) - 1)
+    assert await read_as_operator(vendor, index, range(1, CHUNK_COUNT)) == payload[CHUNK_SIZE_BYTES:]
+    assert list_holders(vendor, payload) == vendor.shards[0]
 
 
 @contextlib.contextmanager
@@ -256,6 +284,20 @@ async def test_receipt_does_not_wait_for_a_slow_replica_which_gets_each_byte_onc
         assert get_loop_seconds() - start_seconds < 0.1
         await wait_until(lambda: list_holders(vendor, get_payload(site, index)[1]) == vendor.shards[0])
     assert vendor.shards[0][2].program.replica.file_copier.started_count
+    copy_file.assert_not_called()
+
+
+@simulate_vendor(site_count=1)
+async def test_no_replica_copies_a_file_that_one_peer_has_before_the_gates_own_replica(vendor):
+    site, index = await deliver_entry(vendor)
+    for worker in vendor.shards[0][0].workers.workers:
+        worker.disk.wait_for_write = lambda: asyncio.sleep(0.6)
+    with delay_calls_to(2, 0.6), mock.patch.object(FileCopier, "_copy_file") as copy_file:
+        upload = asyncio.create_task(send_range(vendor, site, index, range(CHUNK_COUNT)))
+        await wait_until(lambda: list_holders(vendor, get_payload(site, index)[1]))
+        await vendor.deliver_log(site)
+        assert (await upload).indexes == []
+    assert all(vendor.shards[0][member_id].program.replica.file_copier.started_count for member_id in (0, 2))
     copy_file.assert_not_called()
 
 
