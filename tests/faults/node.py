@@ -4,6 +4,7 @@ The test controls the wrappers through files in the node's fault directory:
 
     settings.json   the current `Faults`, read before every step
     triggered       written by the node: the step at which `Faults.step_count` ran out
+    steps-*         one byte for each step of the node or of its workers under one setting
     synced/         each file's contents at its last completed sync, which is what survives a power loss
     unsynced/       for each subdirectory, an empty file for each name that a power loss removes
 
@@ -13,6 +14,7 @@ A step is a write, a sync, or a request that is outbound or has chunks; the last
 import asyncio
 import dataclasses
 import errno
+import fcntl
 import functools
 import os
 import signal
@@ -33,6 +35,8 @@ from egressgate.modellog import server as model_log_server
 from egressgate.node.environment import Environment, Service
 from egressgate.node.payload_store import PARTIAL_SUFFIX
 from egressgate.node.runner import CreateService, run_node
+from egressgate.node.worker_environment import WorkerEnvironment, WorkerService
+from egressgate.node.worker_messages import CreateWorkerService
 from egressgate.shard import server as shard_server
 from egressgate.storage.interfaces import Directory, Disk, File
 from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
@@ -55,6 +59,7 @@ class Faults(msgspec.Struct, kw_only=True):
     is_outside_blocked: bool = (
         False  # Outbound requests get no reply, as behind a firewall that drops packets.
     )
+    are_worker_writes_held: bool = False  # A held write creates `triggered`.
     # Differs between two settings with equal faults, so that each starts its own countdown.
     created_at_ns: int = msgspec.field(default_factory=time.monotonic_ns)
 
@@ -74,21 +79,31 @@ class _Injector:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.faults = Faults()
-        self._step_count = 0
 
     def take_step(self, description: str, can_fail: bool = False, is_counted: bool = True) -> None:
-        faults = msgspec.json.decode((self.directory / "settings.json").read_bytes(), type=Faults)
-        self._step_count = self._step_count if faults == self.faults else 0
-        self.faults = faults
+        faults = self.faults = msgspec.json.decode(
+            (self.directory / "settings.json").read_bytes(), type=Faults
+        )
         if not is_counted or faults.step_count is None or (faults.action == "fail" and not can_fail):
             return
-        self._step_count += 1
-        if self._step_count == faults.step_count + 1:
-            replace_contents(self.directory / "triggered", description.encode())
-        if self._step_count > faults.step_count:
+        with (self.directory / f"steps-{faults.created_at_ns}-{os.getpgrp()}").open(
+            "ab", buffering=0
+        ) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # A later step must not kill this process before its report.
+            file.write(b".")
+            if (step_count := file.tell()) == faults.step_count + 1:
+                replace_contents(self.directory / "triggered", description.encode())
+        if step_count > faults.step_count:
             if faults.action == "kill":
-                os.kill(os.getpid(), signal.SIGKILL)
+                os.killpg(0, signal.SIGKILL)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    async def wait_while_writes_are_held(self) -> None:
+        self.take_step("", is_counted=False)
+        while self.faults.are_worker_writes_held:
+            (self.directory / "triggered").touch()
+            await asyncio.sleep(0.01)
+            self.take_step("", is_counted=False)
 
     async def start_sync(self, name: str) -> None:
         self.take_step(f"before sync of {name}", can_fail=True)
@@ -154,6 +169,12 @@ class _FaultyDirectory:
         await self._directory.write_range(name, offset, data[: len(data) // 2])
         self._injector.take_step("write to a payload file", can_fail=True)
         await self._directory.write_range(name, offset, data)
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+        await self._injector.wait_while_writes_are_held()
+        await self._directory.write_existing_range(name, offset, data[: len(data) // 2])
+        self._injector.take_step("a worker's write to a payload file", can_fail=True)
+        await self._directory.write_existing_range(name, offset, data)
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         await self._run_sync("a payload file", functools.partial(self._directory.sync_file, name, size_bytes))
@@ -243,6 +264,17 @@ async def _call_peer(
     return reply
 
 
+def _create_faulty_worker(
+    directory: Path, create_service: CreateWorkerService, environment: WorkerEnvironment
+) -> WorkerService:
+    def open_directory(name: str) -> _FaultyDirectory:
+        return _FaultyDirectory(environment.open_directory(name), name, injector)
+
+    injector, peers = _Injector(directory), environment.peers
+    peers.call_bulk = functools.partial(_call_peer, injector, peers.call_bulk)
+    return create_service(dataclasses.replace(environment, open_directory=open_directory))
+
+
 def _run_faulty_node(injector: _Injector, config: Any, create_service: CreateService, **options: Any) -> None:
     def create_faulty_service(environment: Environment, peers: PeerNetwork | None) -> Service:
         disk, http = _FaultyDisk(environment.disk, injector), _FaultyHttpClient(environment.http, injector)
@@ -250,6 +282,9 @@ def _run_faulty_node(injector: _Injector, config: Any, create_service: CreateSer
             peers.call_bulk = functools.partial(_call_peer, injector, peers.call_bulk)
         return create_service(dataclasses.replace(environment, disk=disk, http=http), peers)
 
+    if workers := options.get("workers"):
+        create_worker = functools.partial(_create_faulty_worker, injector.directory, workers.create_service)
+        options["workers"] = dataclasses.replace(workers, create_service=create_worker)
     run_node(config, create_faulty_service, **options)
 
 
