@@ -37,6 +37,7 @@ from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
+from tests.simulation.shard import file_schedule as shard_file_schedule
 from tests.simulation.shard import mutations as shard_mutations
 from tests.simulation.shard.erasure_schedule import run_erasure_seed
 from tests.simulation.shard.roster_schedule import run_roster_seed
@@ -63,6 +64,7 @@ SIMULATORS = {
     "admin-erasure": run_admin_erasure_seed,
     "admin-recovery": run_admin_recovery_seed,
     "shard": run_shard_seed,
+    "shard-files": shard_file_schedule.run_file_seed,
     "shard-erasure": run_erasure_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
