@@ -22,7 +22,8 @@ class LocalDirectory:
         self._prefix = f"{path}/"  # Joining a `Path` takes longer than most of the system calls here.
         self._path = path
         self._pool = pool
-        self._was_synced = False  # By this process.
+        # An earlier process may have died before it synced a name in the directory, or the directory's own.
+        self._has_inherited_names = self._needs_parent_sync = True
 
     def list_names(self) -> list[str]:
         try:
@@ -35,7 +36,7 @@ class LocalDirectory:
             size_bytes = os.stat(self._prefix + name).st_size
         except FileNotFoundError:
             return None
-        if not self._was_synced:  # An earlier process may have died between a rename and its sync.
+        if self._has_inherited_names:
             self._sync_names()
         return size_bytes
 
@@ -103,16 +104,15 @@ class LocalDirectory:
             return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT, 0o600)
         with contextlib.suppress(FileExistsError):
             os.mkdir(self._prefix, 0o700)
-            self._was_synced = False
+            self._has_inherited_names, self._needs_parent_sync = False, True
         return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT, 0o600)
 
     def _sync_names(self) -> None:
-        if not self._path.exists():  # No file was ever written.
-            return
-        sync_directory(self._path)
-        if not self._was_synced:
-            sync_directory(self._path.parent)
-        self._was_synced = True
+        with contextlib.suppress(FileNotFoundError):  # No file was ever written.
+            sync_directory(self._path)
+            if self._needs_parent_sync:
+                sync_directory(self._path.parent)
+            self._has_inherited_names = self._needs_parent_sync = False
 
 
 def _write_all(descriptor: int, offset: int, data: memoryview) -> None:

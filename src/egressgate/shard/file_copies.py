@@ -64,6 +64,14 @@ class FileCopier:
         """The signal lasts as long as a caller keeps it."""
         return self._changes.setdefault(key, FileChanges())
 
+    def list_worker_member_ids(self) -> tuple[int, ...]:
+        """Return the peers that have workers and are not silent. Any other gets a file by copying it."""
+        return tuple(
+            peer.member_id
+            for peer in self._quorum.group.peers.values()
+            if _has_workers(peer) and peer not in self._quorum.silent_peers
+        )
+
     def record_arrival(self, key: str, position: Position) -> None:
         self._store.files.record_arrival(key, *position)
         self._quorum.log.record_activity()
@@ -145,8 +153,8 @@ class FileCopier:
                     reply: ForwardsReply = await peer.call(ForwardsRequest(key))
                     positions.update(reply.positions)
 
-        peers = [peer for peer in self._quorum.group.peers.values() if peer not in self._quorum.silent_peers]
-        await asyncio.gather(*map(ask_peer, filter(_has_workers, peers)))
+        peers = self._quorum.group.peers
+        await asyncio.gather(*(ask_peer(peers[member_id]) for member_id in self.list_worker_member_ids()))
         return positions
 
     async def _copy_file(self, peer: Peer, key: str, position: Position, file: PayloadFile) -> None:

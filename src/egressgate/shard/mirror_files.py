@@ -104,6 +104,8 @@ class MirrorFiles:
 
     def recheck_leaf(self, key: str, mirror: Mirror, leaf_index: int) -> None:
         """Schedule a check if a file of that leaf was deleted or truncated after its arrival."""
+        if self.find_missing_row(key, (mirror.generation, leaf_index)) is not None:
+            return
         for row in self.table.list_values_after(mirror.log_id, leaf_index - 1, 1):
             if (
                 not all(map(self.open_store(key).has_file, row.files))

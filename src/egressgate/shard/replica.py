@@ -178,10 +178,6 @@ class ShardReplica:
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
 
-    def list_responsive_peer_ids(self) -> tuple[int, ...]:
-        silent_peers = self._quorum.silent_peers
-        return tuple(peer.member_id for peer in self._group.peers.values() if peer not in silent_peers)
-
     def lacks_feature(self, name: str) -> bool:
         return self._group.lacks_feature(name)
 

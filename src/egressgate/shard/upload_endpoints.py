@@ -71,7 +71,9 @@ class UploadEndpoints:
         except Exception as error:
             response = encode_exception(error)
         if grant is not None:
-            return calls.UploadDecision(grant=grant, member_ids=self._replica.list_responsive_peer_ids())
+            return calls.UploadDecision(
+                grant=grant, member_ids=self._replica.file_copier.list_worker_member_ids()
+            )
         return calls.UploadDecision(self._sign_reply(upload, response))
 
     async def _grant_upload(

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import fcntl
 import mmap
 import os
 import random
@@ -262,3 +263,40 @@ def test_innermost_visible_mount_determines_the_file_system(path, expected):
         "vda / ext4 rw 0 0\nnone /a\\040b tmpfs rw 0 0\nnone /hidden tmpfs rw 0 0\nvdb /hidden xfs rw 0 0\n"
     )
     assert find_file_system_type(Path(path), mounts) == expected
+
+
+@pytest.mark.parametrize("refuses_direct_writes", [False, True])
+@pytest.mark.parametrize(
+    ("offset", "size_bytes"), [(0, 5 * 2**20 + 7), (2**17, 2**17), (2**17, 9), (12, 2**13)]
+)
+def test_write_to_an_existing_file_has_any_offset_and_size_and_creates_no_file(
+    disk, offset, size_bytes, refuses_direct_writes
+):
+    directory, data = disk.open_directory("payloads"), random.Random(0).randbytes(size_bytes)
+    set_flags = fcntl.fcntl
+
+    def refuse_direct_flag(descriptor, command, flags):
+        if refuses_direct_writes and flags:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        set_flags(descriptor, command, flags)
+
+    async def write_and_read():
+        with pytest.raises(FileNotFoundError):
+            await directory.write_existing_range("file", offset, memoryview(data))
+        await directory.write_range("file", 0, b"")
+        await directory.write_existing_range("file", offset, memoryview(data))
+        return await directory.read_range("file", 0, 2**23)
+
+    with mock.patch.object(fcntl, "fcntl", refuse_direct_flag):
+        assert asyncio.run(write_and_read()) == bytes(offset) + data
+
+
+def test_only_inherited_names_are_synced_on_the_event_loop(disk, tmp_path):
+    directory, path = disk.open_directory("payloads"), tmp_path / "node/data/payloads"
+    with mock.patch("egressgate.node.directory.sync_directory") as sync_directory:
+        asyncio.run(directory.write_range("file", 0, b"x"))
+        assert directory.get_size_bytes("file") == 1
+        sync_directory.assert_not_called()
+        asyncio.run(directory.sync_names())
+        assert disk.open_directory("payloads").get_size_bytes("file") == 1
+    assert [call.args[0] for call in sync_directory.call_args_list] == [path, path.parent] * 2
