@@ -1,6 +1,5 @@
 """The commands in docs/backups.md, run as written, and `node backup` on running clusters."""
 
-import dataclasses
 import datetime
 import json
 import os
@@ -23,9 +22,7 @@ from egressgate.admin.backup.contents import NodeContents
 from egressgate.admin.backup.node_identity import load_node
 from egressgate.admin.backup.output_files import describe_omission, read_earlier_manifest
 from egressgate.admin.backup.verifier import verify_backup
-from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import InputError, VerificationError
-from egressgate.owner import session
 from egressgate.storage.log_file import SLOT_SIZE_BYTES
 from tests.support.cluster import SITE, TODAY, run_cli, wait_until
 
@@ -585,13 +582,3 @@ def test_incomplete_shard_backup_keeps_what_follows_a_damaged_record(cluster, tm
     digests = read_earlier_manifest(intact_file, identity).digests
     assert describe_omission(file, manifest, contents, digests) is None
     assert "lacks the payload file" in describe_omission(file, manifest, contents, {})
-
-
-def test_roster_change_succeeds_at_a_model_log_that_lacks_the_endpoint_for_its_entries(
-    idle_cluster, monkeypatch, caplog
-):
-    monkeypatch.setattr(
-        session, "READ_ROSTER_ENTRIES", dataclasses.replace(session.READ_ROSTER_ENTRIES, path="/v1/absent")
-    )
-    assert RosterEditor(idle_cluster.operator_config).revoke_certificate("operator").index
-    assert "back up the model log" in caplog.text

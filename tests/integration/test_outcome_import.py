@@ -324,7 +324,9 @@ def test_postgres_connection_probes_a_silent_server(import_day, query, idle_seco
 
         def read_keepalive_seconds():
             rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-            timers = [row[5].split(":") for row in rows if row[1] == f"0100007F:{port:04X}"]
+            # Connections to other servers can have the same local port.
+            addresses = [f"0100007F:{port:04X}", f"0100007F:{server.getsockname()[1]:04X}"]
+            timers = [row[5].split(":") for row in rows if row[1:3] == addresses]
             return next((int(ticks, 16) / 100 for kind, ticks in timers if kind == "02"), None)
 
         with connection:

@@ -7,7 +7,7 @@ import logging
 
 import pytest
 
-from egressgate.node.runner import _log_loop_exception
+from egressgate.node.logs import log_loop_exception
 
 
 def add_traceback(exception: Exception) -> Exception:
@@ -34,7 +34,7 @@ def test_only_the_reset_of_an_abandoned_connection_is_not_an_error(
     async def report_exception() -> None:
         loop = asyncio.get_running_loop()
         future = {"future": loop.create_future(), "task": asyncio.current_task()}.get(source)
-        _log_loop_exception(loop, {"message": "unread", "exception": exception, "future": future})
+        log_loop_exception(loop, {"message": "unread", "exception": exception, "future": future})
 
     with caplog.at_level(logging.INFO, "egressgate.node.runner"):
         asyncio.run(report_exception())
