@@ -137,8 +137,14 @@ class _TrainerHandler(BaseHTTPRequestHandler):
         if len(output) > self._unread_size_bytes:
             raise InputError("the body is shorter than its message and its cells")
         try:
-            if self.rfile.readinto(output) != len(output):
-                raise _BrokenRequestError
+            # This empties the buffer of `rfile`, whose further layers would hold the GIL for each TLS record.
+            head = self.rfile.read1(min(len(output), _DISCARD_SIZE_BYTES))
+            output[: (offset := len(head))] = head
+            read_record, size_bytes = self.connection.read, len(output)
+            while offset < size_bytes:
+                if not (read_size_bytes := read_record(size_bytes - offset, output[offset:])):
+                    raise _BrokenRequestError
+                offset += read_size_bytes
         except OSError:
             raise _BrokenRequestError from None
         self._unread_size_bytes -= len(output)
