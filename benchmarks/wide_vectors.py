@@ -215,6 +215,8 @@ def main() -> None:
             f"{name}: median {statistics.median(times):.2f} s, {medians[name]:.2f} CPU s "
             f"({min(cpu_times):.2f} to {max(cpu_times):.2f}), peak {max(peaks):.0f} MiB"
         )
+    wall_times = [statistics.median(run.seconds for run in runs[name]) for name in ("releaser", "hashing")]
+    print(f"the releaser takes {wall_times[0] / wall_times[1]:.2f} times as long as hashing")
     net_seconds = medians["releaser"] - medians["hashing"]
     print(
         f"releaser without hashing: {net_seconds:.2f} CPU s, {net_seconds / medians['NumPy']:.2f} of NumPy's"

@@ -47,22 +47,35 @@ def add_clipped_units(
     Return for each unit whether it was clipped, or 2 if a short read or a non-finite norm left it out.
     """
 
-def compute_norm(data: _Buffer, element_type: str, /) -> float:
-    """Return the L2 norm by which `add_clipped_vector` clips. It is not finite if an element is not."""
+def compute_unit_norm(
+    rows: tuple[tuple[str, _Buffer | tuple[int, int, int]], ...],
+    size: int,
+    hashed_descriptor: int = ...,
+    sha256_state: bytearray = ...,
+    /,
+) -> float:
+    """Return the norm by which `add_clipped_units` clips a unit. A NaN or a short read makes it NaN."""
 
-def add_grid_columns(
-    totals: bytearray | memoryview, rows: tuple[tuple[str, _Buffer, float], ...], start: int, end: int, /
-) -> bytes:
-    """Add the grid values from index `start` to `end` of up to 8 rows. Return each squared norm as uint64.
+def add_unit_columns(
+    totals: bytearray | memoryview,
+    rows: tuple[tuple[str, _Buffer | tuple[int, int, int]], ...],
+    row_counts: bytes,
+    divisors: tuple[float, ...],
+    start: int,
+    end: int,
+    /,
+) -> bytes | None:
+    """Add the grid values from index `start` to `end` of up to 8 units. No divisor is below its unit's norm.
 
-    A row is its element type, its data, and a divisor that is at least its norm.
+    Return each unit's sum of their squares as uint64, or None after a short read.
     """
 
 def enforce_clip_bound(
-    totals: bytearray | memoryview, row: tuple[str, _Buffer, float], squared_norm: int, /
+    totals: bytearray | memoryview, data: _Buffer, element_type: str, divisor: float, squared_norm: int, /
 ) -> None:
-    """Shrink a row that `add_grid_columns` has added whole, if its `squared_norm` exceeds the bound."""
+    """Shrink a unit that `add_unit_columns` has added whole, if its `squared_norm` exceeds the bound."""
 
+def advise_huge_pages(memory: bytearray | memoryview, /) -> None: ...
 def find_lower_levels(
     data: _Buffer, level_count: int, max_level: int, max_result_count: int, /
 ) -> list[tuple[int, int]] | None:

@@ -66,7 +66,7 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     field_quoting: FieldQuoting | None = None
     decimal_mark: DecimalMark | None = None
     unit_register: Path | None = None
-    memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] = DEFAULT_MEMORY_LIMIT_MIB
+    memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] | None = None
     summed_tables: tuple[str, ...] | None = None
     accumulator_key: str | None = None  # It verifies their summed parts.
     schedule: ScheduleConfig | None = None
@@ -102,6 +102,7 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
             field_quoting=self.field_quoting,
             decimal_mark=self.decimal_mark,
             unit_register=self.unit_register,
-            memory_limit_mib=self.memory_limit_mib,
+            memory_limit_mib=self.memory_limit_mib or DEFAULT_MEMORY_LIMIT_MIB,
+            has_default_memory_limit=self.memory_limit_mib is None,
             summed_tables=self.get_summed_tables(),
         )

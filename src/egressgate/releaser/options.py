@@ -1,10 +1,11 @@
 """How a pass reads its outcome files. This module imports no reader, so configuration can use it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from os import PathLike
 from typing import Literal, NamedTuple, get_args
 
 from egressgate.errors import InputError
+from egressgate.privacy.plan import Plan
 
 UnitMatching = Literal["exact", "normalized"]
 UnitType = Literal["string", "integer", "uuid"]  # In the order of native/unit_text.h.
@@ -12,6 +13,8 @@ FieldQuoting = Literal["rfc4180", "backslash", "escaped", "none"]
 DecimalMark = Literal[".", ","]
 
 DEFAULT_MEMORY_LIMIT_MIB, MIN_MEMORY_LIMIT_MIB = 1024, 512
+# A wide plan's default limit has this much for reading, and then holds the totals, a row and a unit's sums.
+_READING_SIZE_MIB, _BYTES_PER_PLAN_VALUE = 768, 24
 
 
 class SummedTables(NamedTuple):
@@ -47,7 +50,16 @@ class ReadOptions:
     decimal_mark: DecimalMark | None = None
     unit_register: str | PathLike[str] | None = None
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB
+    has_default_memory_limit: bool = False
     summed_tables: SummedTables | None = None
+
+    def fit_memory_limit(self, plan: Plan) -> "ReadOptions":
+        """Return options in which a default `memory_limit_mib` has grown to hold the totals of `plan`."""
+        if not self.has_default_memory_limit:
+            return self
+        size_mib = _BYTES_PER_PLAN_VALUE * sum(query.size for query in plan.queries) // 2**20
+        limit_mib = max(self.memory_limit_mib, _READING_SIZE_MIB + size_mib)
+        return replace(self, memory_limit_mib=limit_mib, has_default_memory_limit=False)
 
     def is_summed(self, table: str | None) -> bool:
         return self.summed_tables is not None and table in self.summed_tables.names

@@ -1,6 +1,5 @@
 """Takes a summed table's totals from the part that the site's accumulator signed."""
 
-import io
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -22,6 +21,7 @@ from egressgate.releaser.results import Diagnostics, QueryDiagnostics, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import FileListing, OutcomeFile
+from egressgate.releaser.sums.memory import PayloadBuffer
 from egressgate.tlog.keys import parse_verifier_key
 
 
@@ -48,8 +48,7 @@ def read_summed_table(
         causes.add_anomalies(
             [Anomaly(Cause.UNSUMMED_FILE, f"table {table!r}", len(other_paths))], other_paths[0]
         )
-    # Unlike a bytearray, such a buffer becomes `bytes` without a copy.
-    payloads = {query.name: io.BytesIO(bytes(VALUE_SIZE_BYTES * query.size)) for query in queries}
+    payloads = {query.name: PayloadBuffer(VALUE_SIZE_BYTES * query.size) for query in queries}
     diagnostics = dict.fromkeys(payloads, QueryDiagnostics(0, {}, 0, 0))
     unit_count, unmatched_tables = 0, []
     for part in _check_part_names(parts, table):
@@ -68,10 +67,10 @@ def read_summed_table(
                     causes.add_anomalies([Anomaly(Cause.UNSUMMED_QUERY, f"query {query.name!r}")], part.path)
                     continue
                 with attribute_errors(part):
-                    read_section(read_range, summed.totals, payloads[query.name].getbuffer(), pool)
+                    read_section(read_range, summed.totals, payloads[query.name].view, pool)
                 diagnostics[query.name] = summed.diagnostics
     return Totals(
-        {name: payload.getvalue() for name, payload in payloads.items()},
+        {name: payload.take_bytes() for name, payload in payloads.items()},
         Diagnostics(
             len(parts),
             unit_count,

@@ -83,7 +83,7 @@ def compute_totals(
     field_quoting: FieldQuoting | None = None,
     decimal_mark: DecimalMark | None = None,
     unit_register: Location | None = None,
-    memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB,
+    memory_limit_mib: int | None = None,
     is_unattended: bool = False,
     allow_partial: bool = False,
     summed_tables: SummedTables | None = None,
@@ -104,7 +104,8 @@ def compute_totals(
         field_quoting=field_quoting,
         decimal_mark=decimal_mark,
         unit_register=unit_register,
-        memory_limit_mib=memory_limit_mib,
+        memory_limit_mib=DEFAULT_MEMORY_LIMIT_MIB if memory_limit_mib is None else memory_limit_mib,
+        has_default_memory_limit=memory_limit_mib is None,
         summed_tables=summed_tables,
     )
     files = find_outcome_files(outcomes, window=window, allow_partial=allow_partial)
@@ -150,6 +151,7 @@ def compute_file_totals(
 
     If `encoded_plan` has only the queries that are due, `approved_plan` is the plan with all of them.
     """
+    options = options.fit_memory_limit(decode_plan(approved_plan or encoded_plan))
     layout = compile_layout(encoded_plan, selected_names := frozenset(query_names), options)
     plan, causes = decode_plan(encoded_plan), CauseCounter(options)
     whole_plan = decode_plan(approved_plan or encoded_plan)

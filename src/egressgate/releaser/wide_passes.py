@@ -82,11 +82,13 @@ def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_li
 
     queries = [each.query for group in layout.groups for each in group.queries if layout.is_wide(each)]
     narrow_limit_bytes = max(1, int(memory_limit_bytes * _NARROW_SUMS_RATIO))
-    thread_count, open_sums_limit_bytes = _divide_memory(
+    slot_count, open_sums_limit_bytes = _divide_memory(
         queries, thread_count, memory_limit_bytes - narrow_limit_bytes
     )
     pass_indexes, duplicates = count(), DuplicateFilter(2**62)  # A row's keys are tiny beside its vector.
-    clipper = UnitClipper(queries, thread_count, table.verified_paths, table.part_digests, table.cancellation)
+    clipper = UnitClipper(
+        queries, thread_count, slot_count, table.verified_paths, table.part_digests, table.cancellation
+    )
     with explain_memory_error(), closing(clipper):
         accumulator = WideAccumulator(
             layout, table.unit_index.row_counts, table.cell_reader, clipper, open_sums_limit_bytes
@@ -98,11 +100,14 @@ def sum_wide_rows(table: WideTable, layout: Layout, thread_count: int, memory_li
 
 
 def _divide_memory(queries: list[Query], max_thread_count: int, limit_bytes: int) -> tuple[int, int]:
-    """Return the number of threads, each with totals, a row and a unit's sums, and the bytes that remain."""
+    """Return the `slot_count` of UnitClipper, and the bytes that remain. A slot has a row and its sums."""
     sizes = [query.size for query in queries]
-    thread_size_bytes = 8 * sum(sizes) + 16 * max(sizes, default=0) + PREFETCH_SIZE_BYTES
-    thread_count = max(1, min(max_thread_count, limit_bytes // thread_size_bytes))
-    return thread_count, limit_bytes - thread_count * thread_size_bytes
+    totals_size_bytes, slot_size_bytes = 8 * sum(sizes), 16 * max(sizes, default=0) + PREFETCH_SIZE_BYTES
+    free_bytes = limit_bytes - max_thread_count * (totals_size_bytes + slot_size_bytes)
+    if free_bytes >= 0 or max_thread_count == 1:
+        return max_thread_count, free_bytes
+    slot_count = max(1, min(max_thread_count - 1, (limit_bytes - totals_size_bytes) // slot_size_bytes))
+    return slot_count, limit_bytes - totals_size_bytes - slot_count * slot_size_bytes
 
 
 def replace_wide_queries(layout: Layout) -> Layout:

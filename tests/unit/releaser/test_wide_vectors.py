@@ -122,6 +122,7 @@ def test_totals_and_diagnostics_equal_those_of_the_kernel(tmp_path: Path, seed: 
         assert compute_totals(plan, day, thread_count=1 + seed % 3, **options) == expected
         with mock.patch("egressgate.releaser.wide_passes._divide_memory", return_value=(2, seed * 2000)):
             assert compute_totals(plan, day, thread_count=2, **options) == expected
+            assert compute_totals(plan, day, thread_count=3, **options) == expected  # They share the totals.
 
 
 @pytest.mark.parametrize("width", [3, 40, MIN_WIDE_LENGTH])

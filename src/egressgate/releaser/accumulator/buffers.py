@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable
 
-from egressgate.releaser.sums.column_sums import map_memory
+from egressgate.releaser.sums.memory import map_memory
 
 _MIN_BUFFER_SIZE_BYTES = 2**16  # So the limit also bounds the number of narrow rows.
 

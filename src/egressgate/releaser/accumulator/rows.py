@@ -19,7 +19,7 @@ from egressgate.releaser.row_checks import RowChecker, build_cell_error, encode_
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import EncodedBatch
-from egressgate.releaser.sums.column_sums import MeasuredVector, measure_vector
+from egressgate.releaser.sums.column_sums import MeasuredUnit, measure_vector
 from egressgate.releaser.sums.layout import Layout, compile_unit_layout
 from egressgate.releaser.sums.vectors import LoadedVector
 from egressgate.releaser.wide_passes import replace_wide_queries
@@ -30,7 +30,7 @@ _KERNEL_MEMORY_LIMIT_BYTES = 2**40  # One unit always fits.
 class Contribution(NamedTuple):
     """One row's part of one query: its clipped totals, or a wide vector that is still to be clipped."""
 
-    values: bytes | MeasuredVector
+    values: bytes | MeasuredUnit
     diagnostics: QueryDiagnostics
 
 
@@ -101,10 +101,10 @@ class TablePlan:
             kernel.add_batch(batch._replace(vectors={}))
             kernel.finish_pass()
             results = kernel.get_results()
-        contributions, vectors = {}, dict[int, MeasuredVector]()
+        contributions, vectors = {}, dict[int, MeasuredUnit]()
         for compiled_query in (query for group in self.layout.groups for query in group.queries):
             query, column_index, _ = compiled_query
-            values: bytes | MeasuredVector
+            values: bytes | MeasuredUnit
             values, diagnostics = results[query.name]
             if not diagnostics.unit_count:
                 continue
@@ -126,7 +126,7 @@ def _get_unit_key(batch: EncodedBatch, row: int) -> bytes:
     return bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
 
 
-def _measure_cell(batch: EncodedBatch, column_index: int, query: Query) -> MeasuredVector:
+def _measure_cell(batch: EncodedBatch, column_index: int, query: Query) -> MeasuredUnit:
     if not isinstance(cell := batch.vectors[column_index][0], LoadedVector):
         raise InputError(
             f"column {query.column!r} is null, so the unit would add nothing to query {query.name!r}"

@@ -24,7 +24,8 @@ from egressgate.releaser.parts.summed_format import (
     write_sections,
 )
 from egressgate.releaser.results import QueryDiagnostics
-from egressgate.releaser.sums.column_sums import MeasuredVector, add_measured_vectors, map_memory
+from egressgate.releaser.sums.column_sums import ColumnTotals, MeasuredUnit
+from egressgate.releaser.sums.memory import map_memory
 
 
 class AdmittedRow(NamedTuple):
@@ -136,16 +137,17 @@ class RunningSum:
                 row.release_buffer()
 
     def _add_contributions(self, digest: str, contributions: list[Contribution]) -> None:
-        vectors: list[MeasuredVector] = []
+        units: list[MeasuredUnit] = []
         for values, diagnostics in contributions:
             if isinstance(values, bytes):
                 add_totals(self._totals[digest], values)
             else:
-                vectors.append(values)
+                units.append(values)
             self._diagnostics[digest] = _add_diagnostics(self._diagnostics[digest], diagnostics)
-        add_measured_vectors(
-            self._totals[digest], vectors, self.plan.queries[digest].clip_norm, self._executor
-        )
+        if units:
+            ColumnTotals(self._totals[digest], self.plan.queries[digest].clip_norm).add_units(
+                units, self._executor
+            )
 
 
 def _add_diagnostics(total: QueryDiagnostics, row: QueryDiagnostics) -> QueryDiagnostics:

@@ -102,15 +102,8 @@ typedef struct {
     ScaledGroup pending;
 } Pipeline;
 
-double compute_tiled_norm(Vector vector) {
-    double lanes[LANE_COUNT] = {0}, tail_sum = 0;
-    for (size_t start = 0; start < vector.size; start += get_slice_size(vector.size - start, READ_SIZE))
-        tail_sum = add_squares_by_type(slice_vector(vector, start, READ_SIZE), lanes);
-    return sqrt(sum_lanes(lanes, tail_sum));
-}
-
-void add_tiled_columns(int64_t *totals, const Vector *vectors, const double *scales, uint64_t *squared_norms,
-                       size_t vector_count, size_t start, size_t end) {
+static void add_tiled_columns(int64_t *totals, const Vector *vectors, const double *scales, uint64_t *squared_norms,
+                              size_t vector_count, size_t start, size_t end) {
     for (; vector_count > 0 && start < end; start += get_slice_size(end - start, TILE_SIZE)) {
         for (size_t index = 0; index < vector_count; index++) {
             Vector tile = slice_vector((Vector){vectors[index].elements, end, vectors[index].type}, start, TILE_SIZE);
@@ -244,4 +237,46 @@ void add_tiled_units(int64_t *totals, size_t size, const UnitRow *rows, const ui
     }
     finish_pending_group(&pipeline);
     free(pipeline.buffer);
+}
+
+/* Return `size` values from `start` of the only row, or of the rows' sums. They are NULL after a short read.
+ * `pipeline->buffer` has twice BUFFER_SIZE_BYTES. */
+static Vector read_unit_range(Pipeline *pipeline, const UnitRow *rows, size_t row_count, size_t start, size_t size) {
+    double *sums = (double *)(pipeline->buffer + BUFFER_SIZE_BYTES);
+    for (size_t index = 0; index < row_count; index++) {
+        bool is_hashed = index == 0 && hash_gap(pipeline, rows, start);
+        Vector range = read_elements(&rows[index], start, size, pipeline->buffer);
+        if (range.elements != NULL && is_hashed) hash_range(pipeline, range, (PrefetchRange){0});
+        if (range.elements == NULL || row_count == 1) return range;
+        add_elements_by_type(range, sums, index == 0);
+    }
+    return (Vector){sums, size, TYPE_FLOAT64};
+}
+
+double compute_streamed_norm(const UnitRow *rows, size_t row_count, size_t size, FileDigest digest) {
+    Pipeline pipeline = {.buffer = aligned_alloc(64, 2 * BUFFER_SIZE_BYTES), .digest = digest};
+    double lanes[LANE_COUNT] = {0}, tail_sum = pipeline.buffer != NULL ? 0 : NAN;
+    for (size_t start = 0; start < size && !isnan(tail_sum); start += get_slice_size(size - start, READ_SIZE)) {
+        Vector range = read_unit_range(&pipeline, rows, row_count, start, get_slice_size(size - start, READ_SIZE));
+        tail_sum = range.elements != NULL ? add_squares_by_type(range, lanes) : NAN;
+    }
+    free(pipeline.buffer);
+    return sqrt(sum_lanes(lanes, tail_sum));
+}
+
+bool add_streamed_columns(int64_t *totals, const UnitRow *rows, const uint8_t *row_counts, size_t unit_count,
+                          const double *scales, uint64_t *squared_norms, size_t start, size_t end) {
+    Pipeline pipeline = {.buffer = aligned_alloc(64, 2 * BUFFER_SIZE_BYTES)};
+    bool is_whole = pipeline.buffer != NULL;
+    for (; is_whole && start < end; start += get_slice_size(end - start, READ_SIZE)) {
+        const UnitRow *unit_rows = rows;
+        for (size_t index = 0; is_whole && index < unit_count; unit_rows += row_counts[index++]) {
+            size_t size = get_slice_size(end - start, READ_SIZE);
+            Vector range = read_unit_range(&pipeline, unit_rows, row_counts[index], start, size);
+            if ((is_whole = range.elements != NULL))
+                add_tiled_columns(totals + start, &range, &scales[index], &squared_norms[index], 1, 0, size);
+        }
+    }
+    free(pipeline.buffer);
+    return is_whole;
 }

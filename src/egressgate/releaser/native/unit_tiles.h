@@ -20,12 +20,15 @@ typedef struct {
     Sha256 *state;
 } FileDigest;
 
-/* Return the result of `sqrt(compute_squared_norm(vector))`. */
-double compute_tiled_norm(Vector vector);
+/* The next two keep only READ_SIZE values of a unit in memory, so a row in a file is read by each. */
 
-/* Add the grid values from index `start` to `end` of each vector, and their squares to its `squared_norms`. */
-void add_tiled_columns(int64_t *totals, const Vector *vectors, const double *scales, uint64_t *squared_norms,
-                       size_t vector_count, size_t start, size_t end);
+/* Return the norm of the sum of `rows`, which is not finite after a short read. */
+double compute_streamed_norm(const UnitRow *rows, size_t row_count, size_t size, FileDigest digest);
+
+/* Add each unit's grid values from index `start` to `end`, and their squares to its `squared_norms`. Return false
+ * after a short read. */
+bool add_streamed_columns(int64_t *totals, const UnitRow *rows, const uint8_t *row_counts, size_t unit_count,
+                          const double *scales, uint64_t *squared_norms, size_t start, size_t end);
 
 /* Unit i has the next `row_counts[i]` rows, and at least one. `workspace` has at least `size` doubles. Write a
  * ClipResult for each unit, which is NOT_ADDED if a read is short or the squared norm is not finite. */

@@ -1,5 +1,7 @@
 #include "vectors.h"
 
+#include <sys/mman.h>
+
 #include "siphash.h"
 #include "unit_tiles.h"
 
@@ -127,9 +129,32 @@ static bool check_row_counts(const uint8_t *row_counts, size_t unit_count, size_
     return require(row_count == 0 && memchr(row_counts, 0, unit_count) == NULL, "row_counts does not match rows");
 }
 
+typedef struct {
+    UnitRow *rows;
+    Py_buffer *views;
+    size_t count;
+} RowList;
+
+/* Each row has `size` elements. The caller releases `list`, which starts as zeros, whatever the result. */
+static bool parse_row_list(PyObject *items, size_t size, RowList *list) {
+    size_t count = (size_t)PyTuple_GET_SIZE(items);
+    *list = (RowList){PyMem_Calloc(count, sizeof *list->rows), PyMem_Calloc(count, sizeof *list->views), count};
+    bool is_valid = (list->rows != NULL && list->views != NULL) || PyErr_NoMemory();
+    for (size_t row = 0; is_valid && row < count; row++)
+        is_valid = parse_unit_row(PyTuple_GET_ITEM(items, row), size, &list->rows[row], &list->views[row]);
+    return is_valid;
+}
+
+static void release_row_list(RowList *list) {
+    for (size_t row = 0; list->views != NULL && row < list->count; row++) PyBuffer_Release(&list->views[row]);
+    PyMem_Free(list->views);
+    PyMem_Free(list->rows);
+}
+
 PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_buffer totals, workspace, digest_state = {0};
     FileDigest digest = {-1, NULL};
+    RowList list = {0};
     const uint8_t *row_counts;
     Py_ssize_t unit_count;
     PyObject *items, *results = NULL;
@@ -137,102 +162,117 @@ PyObject *add_clipped_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "w*O!y#w*d|iw*", &totals, &PyTuple_Type, &items, &row_counts, &unit_count,
                           &workspace, &clip_norm, &digest.descriptor, &digest_state))
         return NULL;
-    size_t size = (size_t)totals.len / 8, row_count = (size_t)PyTuple_GET_SIZE(items);
-    UnitRow *rows = PyMem_Calloc(row_count, sizeof *rows);
-    Py_buffer *views = PyMem_Calloc(row_count, sizeof *views);
-    bool is_valid = ((rows != NULL && views != NULL) || PyErr_NoMemory()) &&
-                    check_output(&totals, (Vector){.size = size}) &&
+    size_t size = (size_t)totals.len / 8;
+    bool is_valid = check_output(&totals, (Vector){.size = size}) &&
                     require((uintptr_t)workspace.buf % 8 == 0, "workspace is not aligned") &&
                     require(workspace.len >= totals.len, "workspace is smaller than totals") &&
                     (digest_state.obj == NULL || (digest.state = parse_sha256(&digest_state)) != NULL) &&
-                    check_row_counts(row_counts, (size_t)unit_count, row_count) &&
-                    require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range");
-    for (size_t row = 0; is_valid && row < row_count; row++)
-        is_valid = parse_unit_row(PyTuple_GET_ITEM(items, row), size, &rows[row], &views[row]);
+                    check_row_counts(row_counts, (size_t)unit_count, (size_t)PyTuple_GET_SIZE(items)) &&
+                    require(1e-100 < clip_norm && clip_norm < 1e100, "clip_norm is out of range") &&
+                    parse_row_list(items, size, &list);
     if (is_valid && (results = PyBytes_FromStringAndSize(NULL, unit_count)) != NULL) {
         Py_BEGIN_ALLOW_THREADS
-        add_tiled_units(totals.buf, size, rows, row_counts, (size_t)unit_count, workspace.buf, (size_t)workspace.len,
-                        clip_norm, digest, PyBytes_AS_STRING(results));
+        add_tiled_units(totals.buf, size, list.rows, row_counts, (size_t)unit_count, workspace.buf,
+                        (size_t)workspace.len, clip_norm, digest, PyBytes_AS_STRING(results));
         Py_END_ALLOW_THREADS
     }
-    for (size_t row = 0; views != NULL && row < row_count; row++) PyBuffer_Release(&views[row]);
-    PyMem_Free(views);
-    PyMem_Free(rows);
+    release_row_list(&list);
     PyBuffer_Release(&totals);
     PyBuffer_Release(&workspace);
     PyBuffer_Release(&digest_state);
     return results;
 }
 
-PyObject *compute_norm(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer data;
-    int type;
-    Vector vector;
-    PyObject *result = NULL;
-    if (!PyArg_ParseTuple(arguments, "y*C", &data, &type)) return NULL;
-    if (parse_vector(&data, type, &vector)) {
+PyObject *compute_unit_norm(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer digest_state = {0};
+    FileDigest digest = {-1, NULL};
+    RowList list = {0};
+    Py_ssize_t size;
+    PyObject *items, *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "O!n|iw*", &PyTuple_Type, &items, &size, &digest.descriptor, &digest_state))
+        return NULL;
+    if (require(size > 0 && size < INT32_MAX && PyTuple_GET_SIZE(items) > 0, "the unit has no rows or no values") &&
+        (digest_state.obj == NULL || (digest.state = parse_sha256(&digest_state)) != NULL) &&
+        parse_row_list(items, (size_t)size, &list)) {
         double norm;
         Py_BEGIN_ALLOW_THREADS
-        norm = compute_tiled_norm(vector);
+        norm = compute_streamed_norm(list.rows, list.count, (size_t)size, digest);
         Py_END_ALLOW_THREADS
         result = PyFloat_FromDouble(norm);
     }
-    PyBuffer_Release(&data);
+    release_row_list(&list);
+    PyBuffer_Release(&digest_state);
     return result;
 }
 
-/* `row` is an element type, the data and a divisor. If `view` is filled, the caller must release it. */
-static bool parse_scaled_row(PyObject *row, const Py_buffer *totals, Py_buffer *view, Vector *vector, double *scale) {
-    int type;
-    double divisor;
-    if (!require(PyTuple_Check(row), "a row must be a tuple") || !PyArg_ParseTuple(row, "Cy*d", &type, view, &divisor))
-        return false;
+static bool parse_scale(PyObject *divisor_object, double *scale) {
+    double divisor = PyFloat_AsDouble(divisor_object);
     *scale = (double)GRID_BOUND / divisor;
-    return parse_vector(view, type, vector) && check_output(totals, *vector) &&
-           require(1e-100 < divisor && isfinite(divisor), "divisor is out of range");
+    return !PyErr_Occurred() && require(1e-100 < divisor && isfinite(divisor), "a divisor is out of range");
 }
 
-PyObject *add_grid_columns(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    enum { MAX_ROW_COUNT = 8 };
-    Py_buffer totals, views[MAX_ROW_COUNT] = {0};
-    Vector vectors[MAX_ROW_COUNT];
-    double scales[MAX_ROW_COUNT];
-    uint64_t squared_norms[MAX_ROW_COUNT] = {0};
-    PyObject *rows, *result = NULL;
-    Py_ssize_t start, end;
-    if (!PyArg_ParseTuple(arguments, "w*O!nn", &totals, &PyTuple_Type, &rows, &start, &end)) return NULL;
-    size_t row_count = (size_t)PyTuple_GET_SIZE(rows);
-    bool is_valid = require(row_count <= MAX_ROW_COUNT, "there are too many rows") &&
-                    require(0 <= start && start <= end && end <= totals.len / 8, "the columns are outside totals");
-    for (size_t index = 0; is_valid && index < row_count; index++)
-        is_valid = parse_scaled_row(PyTuple_GET_ITEM(rows, index), &totals, &views[index], &vectors[index], &scales[index]);
+PyObject *add_unit_columns(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    enum { MAX_UNIT_COUNT = 8 };
+    Py_buffer totals;
+    RowList list = {0};
+    const uint8_t *row_counts;
+    double scales[MAX_UNIT_COUNT];
+    uint64_t squared_norms[MAX_UNIT_COUNT] = {0};
+    PyObject *items, *divisors, *result = NULL;
+    Py_ssize_t unit_count, start, end;
+    if (!PyArg_ParseTuple(arguments, "w*O!y#O!nn", &totals, &PyTuple_Type, &items, &row_counts, &unit_count,
+                          &PyTuple_Type, &divisors, &start, &end))
+        return NULL;
+    bool is_valid = check_output(&totals, (Vector){.size = (size_t)totals.len / 8}) &&
+                    require(0 <= start && start <= end && end <= totals.len / 8, "the columns are outside totals") &&
+                    require(unit_count <= MAX_UNIT_COUNT && unit_count == PyTuple_GET_SIZE(divisors),
+                            "divisors must have one item for each of at most 8 units") &&
+                    check_row_counts(row_counts, (size_t)unit_count, (size_t)PyTuple_GET_SIZE(items)) &&
+                    parse_row_list(items, (size_t)totals.len / 8, &list);
+    for (Py_ssize_t index = 0; is_valid && index < unit_count; index++)
+        is_valid = parse_scale(PyTuple_GET_ITEM(divisors, index), &scales[index]);
     if (is_valid) {
+        bool is_whole;
         Py_BEGIN_ALLOW_THREADS
-        add_tiled_columns(totals.buf, vectors, scales, squared_norms, row_count, (size_t)start, (size_t)end);
+        is_whole = add_streamed_columns(totals.buf, list.rows, row_counts, (size_t)unit_count, scales, squared_norms,
+                                        (size_t)start, (size_t)end);
         Py_END_ALLOW_THREADS
-        result = PyBytes_FromStringAndSize((const char *)squared_norms, (Py_ssize_t)(row_count * sizeof *squared_norms));
+        result = is_whole ? PyBytes_FromStringAndSize((const char *)squared_norms, 8 * unit_count) : Py_NewRef(Py_None);
     }
-    for (size_t index = 0; index < MAX_ROW_COUNT; index++) PyBuffer_Release(&views[index]);
+    release_row_list(&list);
     PyBuffer_Release(&totals);
     return result;
 }
 
 PyObject *enforce_clip_bound(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer totals, view = {0};
-    PyObject *row;
+    Py_buffer totals, data;
+    int type;
+    PyObject *divisor;
     unsigned long long squared_norm;
     Vector vector;
     double scale;
-    if (!PyArg_ParseTuple(arguments, "w*OK", &totals, &row, &squared_norm)) return NULL;
-    bool is_valid = parse_scaled_row(row, &totals, &view, &vector, &scale);
+    if (!PyArg_ParseTuple(arguments, "w*y*COK", &totals, &data, &type, &divisor, &squared_norm)) return NULL;
+    bool is_valid = parse_vector(&data, type, &vector) && check_output(&totals, vector) && parse_scale(divisor, &scale);
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
         enforce_grid_bound(totals.buf, vector, scale, squared_norm);
         Py_END_ALLOW_THREADS
     }
-    PyBuffer_Release(&view);
+    PyBuffer_Release(&data);
     PyBuffer_Release(&totals);
     return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+PyObject *advise_huge_pages(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer memory;
+    if (!PyArg_ParseTuple(arguments, "w*", &memory)) return NULL;
+#ifdef MADV_HUGEPAGE
+    uintptr_t mask = (1 << 21) - 1, start = ((uintptr_t)memory.buf + mask) & ~mask;
+    uintptr_t end = ((uintptr_t)memory.buf + (uintptr_t)memory.len) & ~mask;
+    if (start < end) madvise((void *)start, end - start, MADV_HUGEPAGE); /* A failure only costs time. */
+#endif
+    PyBuffer_Release(&memory);
+    Py_RETURN_NONE;
 }
 
 PyObject *add_totals(PyObject *Py_UNUSED(module), PyObject *arguments) {

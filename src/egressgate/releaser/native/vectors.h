@@ -6,8 +6,9 @@
 PyObject *add_vector(PyObject *module, PyObject *arguments);
 PyObject *add_clipped_vector(PyObject *module, PyObject *arguments);
 PyObject *add_clipped_units(PyObject *module, PyObject *arguments);
-PyObject *compute_norm(PyObject *module, PyObject *arguments);
-PyObject *add_grid_columns(PyObject *module, PyObject *arguments);
+PyObject *compute_unit_norm(PyObject *module, PyObject *arguments);
+PyObject *add_unit_columns(PyObject *module, PyObject *arguments);
 PyObject *enforce_clip_bound(PyObject *module, PyObject *arguments);
+PyObject *advise_huge_pages(PyObject *module, PyObject *arguments);
 PyObject *add_totals(PyObject *module, PyObject *arguments);
 PyObject *hash_vector(PyObject *module, PyObject *arguments);

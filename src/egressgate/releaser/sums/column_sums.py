@@ -1,75 +1,179 @@
-"""Adds clipped wide vectors to one array of totals, whose columns are divided between threads."""
+"""Adds clipped wide vectors to one array of totals, whose columns are divided between threads.
+
+A unit's norm is measured first. Then up to eight units share one pass over the totals, in stripes of columns
+that any thread may take (journal/accumulator.md).
+"""
 
 import math
-import mmap
-from collections.abc import Sequence
-from concurrent.futures import Executor
-from contextlib import suppress
+import threading
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, Future
+from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 
+from egressgate.errors import FileChangedError
+from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.releaser._kernel import (
     add_clipped_vector,
-    add_grid_columns,
+    add_unit_columns,
     add_vector,
-    compute_norm,
+    compute_unit_norm,
     enforce_clip_bound,
 )
-from egressgate.releaser.sums.vectors import LoadedVector
+from egressgate.releaser.sums.memory import map_memory
+from egressgate.releaser.sums.vectors import LoadedVector, StoredVector, Vector, load_vectors, open_rows
 
-_HUGE_PAGE_SIZE_BYTES = 2**21
-_MAX_PASS_ROW_COUNT = 8  # As in `add_grid_columns`.
-_STRIPE_VALUE_COUNT = 2**21  # A task then takes milliseconds, beside which its waits for the GIL are short.
+_MAX_PASS_UNIT_COUNT = 8  # As in `add_unit_columns`.
+_MAX_PASS_ROW_COUNT = 32  # It bounds the open files of a thread, unless one unit has more.
+_MAX_THREAD_COUNT = 8
+# A stripe takes milliseconds, beside which its waits for the GIL are short.
+_MIN_STRIPE_VALUE_COUNT, _MAX_STRIPE_COUNT = 2**18, 32
 
 
-class MeasuredVector(NamedTuple):
-    """One unit's finite values. `norm` is infinite if the sum of their squares overflows."""
+class MeasuredUnit(NamedTuple):
+    """The rows whose sum has `norm`. If that is not finite, there is one row, of loaded float64 values."""
 
-    vector: LoadedVector
+    rows: tuple[Vector, ...]
     norm: float
 
 
-def measure_vector(vector: LoadedVector) -> MeasuredVector | None:
+def measure_vector(vector: LoadedVector) -> MeasuredUnit | None:
     """Return None if an element is not finite."""
-    if math.isfinite(norm := compute_norm(vector.data, vector.element_type)):
-        return MeasuredVector(vector, norm)
-    sums = map_memory(8 * vector.length)
-    if not add_vector(sums, vector.data, vector.element_type):
+    if math.isfinite(norm := compute_unit_norm(((vector.element_type, vector.data),), vector.length)):
+        return MeasuredUnit((vector,), norm)
+    if not add_vector(sums := map_memory(8 * vector.length), vector.data, vector.element_type):
         return None
-    return MeasuredVector(LoadedVector(vector.length, "d", sums), math.inf)
+    return MeasuredUnit((LoadedVector(vector.length, "d", sums),), math.inf)
 
 
-def add_measured_vectors(
-    totals: memoryview, vectors: Sequence[MeasuredVector], clip_norm: float, executor: Executor
-) -> None:
-    """Clip each of `vectors`, and add it to the int64 `totals`. Several vectors share one pass over those."""
-    rows = []
-    for vector, norm in vectors:
-        if math.isfinite(norm):
-            rows.append((vector.element_type, vector.data, max(norm, clip_norm)))
-        else:  # The kernel scales such values in place, and other queries may read them too.
-            add_clipped_vector(totals, bytearray(vector.data), "d", clip_norm, True)
-    for index in range(0, len(rows), _MAX_PASS_ROW_COUNT):
-        _add_rows(totals, tuple(rows[index : index + _MAX_PASS_ROW_COUNT]), executor)
+class _ColumnPass:
+    def __init__(self, units: Sequence[MeasuredUnit], clip_norm: float, stripe_count: int) -> None:
+        self.units, self.divisors = units, tuple(max(unit.norm, clip_norm) for unit in units)
+        self.squared_norms, self.remaining_stripe_count = [0] * len(units), stripe_count
+        self.completion = Future[None]()
 
 
-def _add_rows(
-    totals: memoryview, rows: tuple[tuple[str, memoryview, float], ...], executor: Executor
-) -> None:
-    def add_stripe(start: int) -> memoryview:
-        end = min(start + _STRIPE_VALUE_COUNT, value_count)
-        return memoryview(add_grid_columns(totals, rows, start, end)).cast("Q")
+class ColumnTotals:
+    """Any thread may call its methods. After an error, `values` is undefined."""
 
-    starts = range(0, value_count := totals.nbytes // 8, _STRIPE_VALUE_COUNT)
-    stripe_norms = list(executor.map(add_stripe, starts)) if len(starts) > 1 else [add_stripe(0)]
-    for index, row in enumerate(rows):
-        enforce_clip_bound(totals, row, sum(squared_norms[index] for squared_norms in stripe_norms))
+    def __init__(self, values: memoryview, clip_norm: float) -> None:
+        self._values, self._clip_norm, self._size = values, clip_norm, values.nbytes // 8
+        stripe_size = max(_MIN_STRIPE_VALUE_COUNT, math.ceil(self._size / _MAX_STRIPE_COUNT / 1024) * 1024)
+        self._stripe_starts = range(0, self._size, stripe_size)
+        self._stripe_locks = {start: threading.Lock() for start in self._stripe_starts}
+        self._lock = threading.Lock()  # It guards the next two fields, and those of every pass.
+        self._deferred_units: list[MeasuredUnit] = []
+        self._queued_stripes = deque[tuple[_ColumnPass, int]]()
+
+    def add_units(self, units: Sequence[MeasuredUnit], executor: Executor | None = None) -> None:
+        """Return once `units` are added. The threads of `executor` take stripes too."""
+        for unit in units:
+            if not math.isfinite(unit.norm):
+                with (
+                    self._lock_all_stripes()
+                ):  # The kernel scales in place, and other queries may read a row.
+                    add_clipped_vector(
+                        self._values, bytearray(_load_unit(unit).data), "d", self._clip_norm, True
+                    )
+        units = [unit for unit in units if math.isfinite(unit.norm)]
+        starts = range(0, len(units), _MAX_PASS_UNIT_COUNT)
+        with self._lock:
+            passes = [self._queue_pass(units[start : start + _MAX_PASS_UNIT_COUNT]) for start in starts]
+        if executor is not None and passes:
+            for _ in range(min(len(self._stripe_starts), _MAX_THREAD_COUNT) - 1):
+                executor.submit(self._add_queued_stripes)
+        self._add_queued_stripes()
+        for column_pass in passes:
+            column_pass.completion.result()
+
+    def defer_unit(self, unit: MeasuredUnit) -> None:
+        """Let a unit in files wait for others, or for `add_deferred_units`. Then take any queued stripes."""
+        with self._lock:
+            if self._deferred_units and len(unit.rows) + self._count_deferred_rows() > _MAX_PASS_ROW_COUNT:
+                self._queue_pass(self._take_deferred_units())
+            self._deferred_units.append(unit)
+            if len(self._deferred_units) == _MAX_PASS_UNIT_COUNT:
+                self._queue_pass(self._take_deferred_units())
+        self._add_queued_stripes()
+
+    def add_deferred_units(self, executor: Executor) -> None:
+        """Every call of `defer_unit` must have returned."""
+        self.add_units(self._take_deferred_units(), executor)
+
+    def _count_deferred_rows(self) -> int:
+        return sum(len(unit.rows) for unit in self._deferred_units)
+
+    def _take_deferred_units(self) -> list[MeasuredUnit]:
+        units, self._deferred_units = self._deferred_units, []
+        return units
+
+    def _queue_pass(self, units: Sequence[MeasuredUnit]) -> _ColumnPass:
+        column_pass = _ColumnPass(units, self._clip_norm, len(self._stripe_starts))
+        self._queued_stripes.extend((column_pass, start) for start in self._stripe_starts)
+        return column_pass
+
+    def _add_queued_stripes(self) -> None:
+        """An error reaches both this thread and any that waits for the pass."""
+        while True:
+            with self._lock:
+                if not self._queued_stripes:
+                    return
+                column_pass, start = self._queued_stripes.popleft()
+            try:
+                self._add_stripe(column_pass, start)
+            except BaseException as error:
+                with self._lock:
+                    if not column_pass.completion.done():
+                        column_pass.completion.set_exception(error)
+                raise
+
+    def _add_stripe(self, column_pass: _ColumnPass, start: int) -> None:
+        units, end = column_pass.units, min(start + self._stripe_starts.step, self._size)
+        row_counts = bytes(len(unit.rows) for unit in units)
+        with open_rows(row for unit in units for row in unit.rows) as (rows, _), self._stripe_locks[start]:
+            result = add_unit_columns(self._values, rows, row_counts, column_pass.divisors, start, end)
+        if result is None:
+            raise _build_read_error(units[0])
+        with self._lock:
+            for index, squared_norm in enumerate(memoryview(result).cast("Q")):
+                column_pass.squared_norms[index] += squared_norm
+            column_pass.remaining_stripe_count -= 1
+            if column_pass.remaining_stripe_count:
+                return
+        for unit, divisor, squared_norm in zip(
+            units, column_pass.divisors, column_pass.squared_norms, strict=True
+        ):
+            if squared_norm > GRID_BOUND**2:
+                self._enforce_bound(unit, divisor, squared_norm)
+        column_pass.completion.set_result(None)
+
+    def _enforce_bound(self, unit: MeasuredUnit, divisor: float, squared_norm: int) -> None:
+        """Rounding can leave a very sparse vector just outside the bound. A changed file can leave it far."""
+        vector = _load_unit(unit)
+        norm = compute_unit_norm(((vector.element_type, vector.data),), vector.length)
+        if norm != unit.norm or squared_norm >= 2 * GRID_BOUND**2:
+            raise _build_read_error(unit)
+        with self._lock_all_stripes():
+            enforce_clip_bound(self._values, vector.data, vector.element_type, divisor, squared_norm)
+
+    @contextmanager
+    def _lock_all_stripes(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            for lock in self._stripe_locks.values():
+                stack.enter_context(lock)
+            yield
 
 
-def map_memory(size_bytes: int) -> memoryview:
-    """Return zeros, which take memory only once they are written."""
-    is_large = size_bytes >= _HUGE_PAGE_SIZE_BYTES // 2
-    memory = mmap.mmap(-1, size_bytes + is_large * (-size_bytes % _HUGE_PAGE_SIZE_BYTES), mmap.MAP_PRIVATE)
-    if is_large:
-        with suppress(AttributeError, OSError):  # Not every system has transparent huge pages.
-            memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)[:size_bytes]
+def _load_unit(unit: MeasuredUnit) -> LoadedVector:
+    if len(unit.rows) == 1 and isinstance(row := unit.rows[0], LoadedVector):
+        return row
+    sums = map_memory(8 * unit.rows[0].length)
+    for vector in load_vectors(unit.rows):
+        add_vector(sums, vector.data, vector.element_type)
+    return LoadedVector(unit.rows[0].length, "d", sums)
+
+
+def _build_read_error(unit: MeasuredUnit) -> FileChangedError:
+    paths = [row.file.path for row in unit.rows if isinstance(row, StoredVector)]
+    return FileChangedError(f"{', '.join(paths[:1])} or another file changed, or failed, between two reads")

@@ -1,24 +1,30 @@
 """Sums, clips and adds wide vectors on threads, one unit at a time."""
 
+import math
 import threading
 from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from itertools import islice
 from queue import LifoQueue
 from typing import NamedTuple
 
 from egressgate.privacy.plan import Query
-from egressgate.releaser._kernel import add_clipped_units, add_clipped_vector, add_totals, add_vector
+from egressgate.releaser._kernel import (
+    add_clipped_units,
+    add_clipped_vector,
+    add_totals,
+    add_vector,
+    compute_unit_norm,
+)
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.store import convert_file_errors
-from egressgate.releaser.sums.column_sums import map_memory
+from egressgate.releaser.sums.column_sums import ColumnTotals, MeasuredUnit, measure_vector
+from egressgate.releaser.sums.memory import PayloadBuffer, map_memory
 from egressgate.releaser.sums.part_hashing import PartDigest, PartDigests
 from egressgate.releaser.sums.vectors import (
     ELEMENT_SIZES,
@@ -27,6 +33,7 @@ from egressgate.releaser.sums.vectors import (
     StoredVector,
     Vector,
     load_vectors,
+    open_rows,
 )
 
 _TASK_VALUE_COUNT = 2**24
@@ -46,6 +53,10 @@ class UnitSum:
     vectors: list[Vector] = field(default_factory=list)
     non_finite_count: int = 0
     is_excluded: bool = False  # Its rows are only counted.
+
+    def list_rows(self) -> list[Vector]:
+        sums = [LoadedVector(self.query.size, "d", memoryview(self.sums))] if self.sums else []
+        return [*sums, *self.vectors]
 
     def add_rows(self, vectors: Iterable[LoadedVector]) -> bytearray:
         self.sums = self.sums or bytearray(8 * self.query.size)
@@ -104,21 +115,9 @@ class _PartialTotals:
     ) -> list[UnitSum]:
         """Add units without the GIL. Return those that need `add_unit` instead."""
 
-        def open_row(vector: Vector) -> memoryview | tuple[int, int, int]:
-            if not isinstance(vector, StoredVector):
-                return vector.data if isinstance(vector, LoadedVector) else vector.decode_data()
-            if vector.file.path not in descriptors:
-                descriptors[vector.file.path] = stack.enter_context(_open_file(vector.file))
-            block_offset = -1 if vector.block_offset is None else vector.block_offset
-            return descriptors[vector.file.path], vector.byte_range.start, block_offset
-
-        descriptors, rows = dict[str, int](), list[tuple[str, memoryview | tuple[int, int, int]]]()
         row_counts = bytes(bool(unit.sums) + len(unit.vectors) for unit in units)
-        with ExitStack() as stack:
-            for unit in units:
-                rows += [("d", memoryview(unit.sums))] if unit.sums else []
-                rows += ((vector.element_type, open_row(vector)) for vector in unit.vectors)
-            arguments = self.values, tuple(rows), row_counts, workspace, units[0].query.clip_norm
+        with open_rows([row for unit in units for row in unit.list_rows()]) as (rows, descriptors):
+            arguments = self.values, rows, row_counts, workspace, units[0].query.clip_norm
             if hashed_part is not None and hashed_part.path in descriptors:
                 results = add_clipped_units(
                     *arguments, descriptors[hashed_part.path], hashed_part.digest.state
@@ -146,13 +145,61 @@ class _PartialTotals:
         self.clipped_unit_count += bool(is_clipped)
 
 
+class _SharedTotals:
+    """A query's only totals. A unit in local files needs no memory: one read measures it, and one adds it."""
+
+    def __init__(self, query: Query) -> None:
+        self.payload = PayloadBuffer(8 * query.size)
+        self.columns = ColumnTotals(self.payload.view, query.clip_norm)
+        self._lock = threading.Lock()  # It guards the counts.
+        self.non_finite_count = self.clipped_unit_count = 0
+
+    def add_stored_unit(self, unit: UnitSum, hashed_part: _HashedPart | None) -> bool:
+        """Return False if the unit needs `add_unit` instead."""
+        with open_rows(unit.vectors) as (rows, descriptors):
+            if hashed_part is not None and hashed_part.path in descriptors:
+                descriptor = descriptors[hashed_part.path]
+                norm = compute_unit_norm(rows, unit.query.size, descriptor, hashed_part.digest.state)
+                hashed_part.digest.update_progress()
+            else:
+                norm = compute_unit_norm(rows, unit.query.size)
+        if math.isfinite(norm):
+            self.columns.defer_unit(MeasuredUnit(tuple(unit.vectors), norm))
+            self._count_unit(unit, norm)
+        return math.isfinite(norm)
+
+    def add_unit(self, unit: UnitSum, vectors: Iterable[LoadedVector]) -> None:
+        measured = None
+        if unit.sums is None and len(unit.vectors) == 1:
+            [row] = vectors
+            unit.non_finite_count += (measured := measure_vector(row)) is None
+        else:
+            sums = LoadedVector(unit.query.size, "d", memoryview(unit.add_rows(vectors)))
+            # Finite rows can have infinite sums, which the kernel clips too.
+            measured = MeasuredUnit((sums,), compute_unit_norm((("d", sums.data),), sums.length))
+        if measured is not None and not unit.is_excluded:
+            self.columns.add_units([measured])
+        unit.sums = None
+        self._count_unit(unit, 0 if measured is None or unit.is_excluded else measured.norm)
+
+    def _count_unit(self, unit: UnitSum, norm: float) -> None:
+        with self._lock:
+            self.non_finite_count += unit.non_finite_count
+            self.clipped_unit_count += not norm <= unit.query.clip_norm
+
+
 class UnitClipper:
-    """Only one thread calls its methods. A task that fails makes a later call raise."""
+    """Only one thread calls its methods. A task that fails makes a later call raise.
+
+    The memory holds the rows of `slot_count` threads. If that is every thread, each has its own totals and
+    reads each row once. Otherwise they share the totals, and only a unit that must be loaded takes a slot.
+    """
 
     def __init__(
         self,
         queries: Sequence[Query],
         thread_count: int,
+        slot_count: int,
         verified_paths: Collection[str],
         part_digests: PartDigests,
         cancellation: threading.Event | None,
@@ -165,7 +212,12 @@ class UnitClipper:
         self._pending_part: OutcomeFile | None = None
         self._started_paths: set[str] = set()
         self._has_ended = threading.Event()
-        self._totals = [{query.name: _PartialTotals(query) for query in queries} for _ in range(thread_count)]
+        is_shared, self._slots = slot_count < thread_count, threading.Semaphore(slot_count)
+        self._shared_totals = {query.name: _SharedTotals(query) for query in queries if is_shared}
+        self._totals = [
+            {query.name: _PartialTotals(query) for query in queries}
+            for _ in range(0 if is_shared else thread_count)
+        ]
         self._idle_totals = LifoQueue[tuple[dict[str, _PartialTotals], memoryview]]()
         max_size = max((query.size for query in queries), default=0)
         size_bytes = _WORKSPACE_BYTES_PER_VALUE * max_size + _WORKSPACE_PADDING_BYTES
@@ -219,6 +271,10 @@ class UnitClipper:
 
     def take_totals(self, query: Query) -> WideTotals:
         self.wait_for_tasks()
+        if (shared := self._shared_totals.pop(query.name, None)) is not None:
+            shared.columns.add_deferred_units(self.executor)
+            skipped_counts = Counter({RowStatus.NON_FINITE: shared.non_finite_count})
+            return WideTotals(shared.payload.take_bytes(), skipped_counts, shared.clipped_unit_count)
         first, *others = parts = [totals.pop(query.name) for totals in self._totals]
         for other in others:
             add_totals(first.values, other.values)
@@ -278,8 +334,6 @@ class UnitClipper:
 
     def _run_task(self, task: list[UnitSum], part: OutcomeFile | None) -> None:
         with ExitStack() as stack:
-            totals, workspace = state = self._idle_totals.get()
-            stack.callback(self._idle_totals.put, state)
             hashed_part = None
             # If another task is hashing `part`, the bytes that remain are hashed after the last task.
             if part is not None and (digest := self._part_digests[part.path]).state_lock.acquire(
@@ -287,7 +341,32 @@ class UnitClipper:
             ):
                 stack.callback(digest.state_lock.release)
                 hashed_part = _HashedPart(part.path, digest)
+            if self._shared_totals:
+                self._add_to_shared_totals(task, hashed_part)
+                return
+            totals, workspace = state = self._idle_totals.get()
+            stack.callback(self._idle_totals.put, state)
             self._clip_units(task, totals, workspace, hashed_part)
+
+    def _add_to_shared_totals(self, task: list[UnitSum], hashed_part: _HashedPart | None) -> None:
+        def try_add_stored_unit(unit: UnitSum) -> bool:
+            self._check_stop()
+            return (
+                not (unit.is_excluded or unit.sums)
+                and all(
+                    isinstance(row, StoredVector) and self._can_read_natively(row) for row in unit.vectors
+                )
+                and _UnitGroup().try_add_unit(unit)
+                and self._shared_totals[unit.query.name].add_stored_unit(unit, hashed_part)
+            )
+
+        if units := [unit for unit in task if not try_add_stored_unit(unit)]:
+            with self._slots:
+                vectors = self.load_vectors([vector for unit in units for vector in unit.vectors])
+                for unit in units:
+                    self._shared_totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
+                    unit.vectors.clear()
+                del vectors  # Its buffer belongs to the slot.
 
     def _clip_units(
         self,
@@ -304,9 +383,3 @@ class UnitClipper:
         for unit in units:
             totals[unit.query.name].add_unit(unit, islice(vectors, len(unit.vectors)))
             unit.vectors.clear()
-
-
-@contextmanager
-def _open_file(file: OutcomeFile) -> Iterator[int]:
-    with convert_file_errors(file.path), open_listed_file(file.entry) as descriptor:
-        yield descriptor

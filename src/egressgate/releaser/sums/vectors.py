@@ -3,8 +3,8 @@
 import math
 import zlib
 from array import array
-from collections.abc import Callable, Collection, Generator, Iterable, Sequence
-from contextlib import closing
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -14,7 +14,9 @@ from egressgate.errors import InputError
 from egressgate.releaser._kernel import add_vector
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.file_ranges import read_ranges
+from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.store import convert_file_errors
 from egressgate.releaser.sums.rows import Rows
 
 ELEMENT_SIZES = {"e": 2, "E": 2, "f": 4, "d": 8}  # In bytes, for the types of cells that stay in files.
@@ -64,6 +66,7 @@ class EncodedVector(NamedTuple):
 
 
 Vector = LoadedVector | StoredVector | EncodedVector
+NativeRow = tuple[str, memoryview | tuple[int, int, int]]  # As for `add_clipped_units`.
 VectorCell = Vector | RowStatus  # A status is the reason why no query can use the cell.
 
 
@@ -93,6 +96,24 @@ def load_vectors(
             else:
                 vector.verify_checksum(data := next(contents), verified_paths)
                 yield LoadedVector(vector.length, vector.element_type, vector.remove_block_headers(data))
+
+
+@contextmanager
+def open_rows(vectors: Iterable[Vector]) -> Iterator[tuple[tuple[NativeRow, ...], dict[str, int]]]:
+    """Yield the rows as the kernel takes them, and the descriptor of each path. Every file must be local."""
+
+    def open_row(vector: Vector) -> memoryview | tuple[int, int, int]:
+        if not isinstance(vector, StoredVector):
+            return vector.data if isinstance(vector, LoadedVector) else vector.decode_data()
+        if vector.file.path not in descriptors:
+            stack.enter_context(convert_file_errors(vector.file.path))
+            descriptors[vector.file.path] = stack.enter_context(open_listed_file(vector.file.entry))
+        block_offset = -1 if vector.block_offset is None else vector.block_offset
+        return descriptors[vector.file.path], vector.byte_range.start, block_offset
+
+    descriptors: dict[str, int] = {}
+    with ExitStack() as stack:
+        yield tuple((vector.element_type, open_row(vector)) for vector in vectors), descriptors
 
 
 def join_vector_cells(cells: Sequence[VectorCell]) -> Rows:
