@@ -82,22 +82,25 @@ class OpenSums:
         return stored
 
     def check_sum(self, sum_id: str) -> StoredSum:
-        with self._lock_sum(sum_id) as stored:
+        with self._lock_sum(stored := self.get_sum(sum_id)):
             stored.check_part()
             return stored
 
     def flush_sum(self, sum_id: str) -> None:
         """Flushes that wait for a running one share the next write."""
-        unit_count = self.get_sum(sum_id).running.unit_count
-        with self._lock_sum(sum_id) as stored:
+        unit_count = (stored := self.get_sum(sum_id)).running.unit_count
+        with self._lock_sum(stored):
             self._flush_units(stored, unit_count)
 
     def write_checkpoints(self, is_stopping: bool = False) -> None:
-        """Flush every sum, and drop those that are idle. An error is only logged."""
+        """Flush every sum, and drop those that are idle or of an earlier plan. An error is only logged."""
         for holder in self._list_holders():
-            is_idle = time.monotonic() - holder.use_time_seconds > CHECKPOINT_INTERVAL_SECONDS
-            with suppress(EgressGateError):
-                self._write_checkpoint(holder, drops_sum=is_idle or is_stopping)
+            with suppress(EgressGateError, OutdatedSumError):
+                if is_stopping or time.monotonic() - holder.use_time_seconds > CHECKPOINT_INTERVAL_SECONDS:
+                    self._drop_sum(holder)
+                elif (stored := holder.stored) is not None:
+                    with self._lock_sum(stored):
+                        self._flush_units(stored, stored.running.unit_count)
 
     def collect_metrics(self) -> dict[str, float]:
         sums = [stored for holder in self._list_holders() if (stored := holder.stored)]
@@ -152,9 +155,10 @@ class OpenSums:
         return stored
 
     @contextmanager
-    def _lock_sum(self, sum_id: str) -> Iterator[StoredSum]:
-        stored, approved_plan = self.get_sum(sum_id), self._fetch_plan(False)
-        if (holder := self._holders_by_id.get(sum_id)) is None:
+    def _lock_sum(self, stored: StoredSum) -> Iterator[None]:
+        """Raise OutdatedSumError unless `stored` is still loaded, and follows the approved plan."""
+        approved_plan = self._fetch_plan(False)
+        if (holder := self._holders_by_id.get(stored.running.id)) is None:
             raise OutdatedSumError
         with holder.lock:
             if holder.stored is not stored:
@@ -162,7 +166,7 @@ class OpenSums:
             with self._drop_if_outdated(holder):
                 _, window, table = stored.scope
                 self._check_definitions(stored, self._select_queries(approved_plan, window, table)[1])
-                yield stored
+                yield
 
     def _check_definitions(self, stored: StoredSum, plan: Plan) -> None:
         """The flush keeps the rows for a plan that only lacks some of the queries."""
@@ -192,13 +196,11 @@ class OpenSums:
             self._counts["write"] += 1
             self._flush_seconds = time.monotonic() - start_seconds
 
-    def _write_checkpoint(self, holder: _SumHolder, drops_sum: bool) -> None:
+    def _drop_sum(self, holder: _SumHolder) -> None:
         with suppress(OutdatedSumError), holder.lock, self._drop_if_outdated(holder):
-            if (stored := holder.stored) is not None and drops_sum:
-                self._close_sum(stored)
+            if holder.stored is not None:
+                self._close_sum(holder.stored)
                 raise OutdatedSumError
-            if stored is not None and _count_unflushed_units(stored):
-                self._flush_units(stored, stored.running.unit_count)
 
     def _drop_surplus_sums(self, new_size_bytes: int) -> None:
         """Make room for one more sum. The least recently used go first, and each is flushed."""
@@ -207,7 +209,7 @@ class OpenSums:
             size_bytes = sum(stored.running.size_bytes for holder in holders if (stored := holder.stored))
             if len(holders) < _MAX_SUM_COUNT and size_bytes + new_size_bytes <= _MAX_TOTALS_SIZE_BYTES:
                 return
-            self._write_checkpoint(holders.pop(0), drops_sum=True)
+            self._drop_sum(holders.pop(0))
 
     @contextmanager
     def _drop_if_outdated(self, holder: _SumHolder) -> Iterator[None]:
