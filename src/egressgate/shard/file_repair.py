@@ -143,7 +143,8 @@ class ShardFileRepairer:
             if not await self._files.open_store(key).check_file(file):
                 await self._files.recheck_partial_file(key, file)
             await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
-        if self._has_copied_files:  # Until then, `repair_forever` is copying them.
+        # Otherwise `repair_forever` is copying them, or the search would fetch chunks that are being sent.
+        if self._has_copied_files and not self._copier.writes.has_recent_write(key):
             await self.search_missing_files(key)
 
     async def search_missing_files(self, key: str) -> bool:

@@ -1,7 +1,9 @@
 """The state process's two decisions on a worker's write: whether it may start, and whether it counts."""
 
+import asyncio
 import contextlib
 import errno
+import math
 from collections.abc import Callable, Iterator
 
 from egressgate.errors import UnavailableError
@@ -9,6 +11,7 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.payload_stores import Position, UploadRegistry, WriteGrant
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.store import ShardStore
+from egressgate.shard.timing import RANGE_TIMEOUT_SECONDS
 from egressgate.shard.worker_calls import WrittenRange
 
 # These show a failed disk. Any other error, such as a full one, only leaves chunks unaccepted.
@@ -24,6 +27,12 @@ class FileWrites:
         self._files = store.files
         self._log = log
         self._record_arrival = record_arrival
+        self._write_times: dict[str, float] = {}  # By key: of its last grant or acceptance.
+
+    def has_recent_write(self, key: str) -> bool:
+        return (
+            asyncio.get_running_loop().time() < self._write_times.get(key, -math.inf) + RANGE_TIMEOUT_SECONDS
+        )
 
     def is_file_awaited(self, key: str, position: Position, file: PayloadFile) -> bool:
         """Return whether the leaf at `position` names `file`, is not erased or lost, and lacks a file."""
@@ -38,6 +47,7 @@ class FileWrites:
         if upload_id is None:
             self._record_arrival(key, position)
             return None
+        self._write_times[key] = asyncio.get_running_loop().time()
         return WriteGrant(key, position, file, upload_id)
 
     async def list_missing_chunks(self, key: str, position: Position, file: PayloadFile) -> list[int]:
@@ -62,6 +72,7 @@ class FileWrites:
             missing = await self._open_registry(grant.key).accept_chunks(
                 grant.file, grant.upload_id, range(written.start, written.end)
             )
+        self._write_times[grant.key] = asyncio.get_running_loop().time()
         if missing == []:
             self._record_arrival(grant.key, grant.position)
         return missing

@@ -27,7 +27,6 @@ from egressgate.shard.payload_stores import RangeStore, WriteGrant
 from egressgate.shard.timing import COPY_WAIT_SECONDS, RANGE_TIMEOUT_SECONDS
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.heartbeats import hold_reply
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router, has_json_body
 from egressgate.transport.rpc import Call, Endpoint, Reply, check_request_size, decode_body
@@ -195,8 +194,7 @@ class IngestWorker:
         forwards = self._forwarder.start_forwards(message, decision.member_ids)
         try:
             written = await self._write_range(grant, start, data)
-            with hold_reply(request.send_heartbeat, COPY_WAIT_SECONDS):
-                is_on_majority = await self._forwarder.wait_for_majority(forwards)
+            is_on_majority = await self._forwarder.wait_for_majority(forwards, request.send_heartbeat)
         finally:
             self._forwarder.detach_forwards(forwards)
         self._uploaded_bytes += len(data)

@@ -5,5 +5,7 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 # A reply waits this long for a copy between replicas, so that a receipt usually needs one exchange.
 # A copy that has made no progress for this long is stalled.
 COPY_WAIT_SECONDS = 1.0
-# A worker abandons its transfer of one range after this time, and the state process stops expecting it.
+# The state process stops expecting a worker's copy or forwards after this silence. The worker may be dead.
 RANGE_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS
+# From the start of a forward's call. An expiry wastes its bytes, on a link that may already be full.
+FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS

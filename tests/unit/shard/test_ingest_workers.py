@@ -302,6 +302,40 @@ async def test_no_replica_copies_a_file_that_one_peer_has_before_the_gates_own_r
 
 
 @simulate_vendor(site_count=1)
+async def test_slow_link_between_replicas_slows_the_uploads_and_carries_each_byte_once(vendor):
+    await asyncio.sleep(2)  # The search for missing files that follows each start has ended.
+    indexes = [(await deliver_entry(vendor, age_days))[1] for age_days in (1, 0)]
+    links, call_bulk, sent_sizes = [asyncio.Lock() for _ in range(3)], FakePeerNetwork.call_bulk, []
+
+    async def call_over_slow_link(peers, member_id, request, timeout_seconds):
+        sent_sizes.append(len(request))
+        try:
+            async with asyncio.timeout(timeout_seconds), links[member_id]:
+                await asyncio.sleep(len(request) / 2**20)
+        except TimeoutError:
+            raise UnavailableError(f"member {member_id} did not reply") from None
+        return await call_bulk(peers, member_id, request, timeout_seconds)
+
+    site, start_seconds = vendor.sites[0], get_loop_seconds()
+    with (
+        mock.patch.object(FakePeerNetwork, "call_bulk", call_over_slow_link),
+        mock.patch("egressgate.shard.file_forwarding.MAX_ACTIVE_BYTES", 2**18),
+    ):
+        await asyncio.gather(
+            *(
+                send_range(vendor, site, index, range(start, start + 2))
+                for index in indexes
+                for start in range(0, CHUNK_COUNT, 2)
+            )
+        )
+        assert get_loop_seconds() - start_seconds > 7  # The link needs 8 s.
+        await asyncio.sleep(2)
+    assert (await vendor.deliver_log(site)).receipted_size is None
+    assert sum(sent_sizes) < 2.01 * len(indexes) * PAYLOAD_SIZE_BYTES
+    assert sum_metric(vendor, "shard_copied_bytes_total") == 0
+
+
+@simulate_vendor(site_count=1)
 async def test_replica_that_was_down_copies_through_its_workers(vendor):
     (host := vendor.shards[0][2]).kill_process()
     index = await deliver_wide_night(vendor)
