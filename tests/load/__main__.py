@@ -1,6 +1,7 @@
 """Records a cluster under load, for `python -m tests.history` to check. The steps, in order:
 
   prepare  once, on a cluster provisioned with `LOAD_PLAN`, before it is copied to other machines and started.
+           In a period's first 34 days it needs 34 spare runs, for the earlier days of scheduled sites.
            With --files, the plan is `FILE_PLAN`, whose releases and model versions have payload files
   proxy    for each part, from before the cluster starts until after `finish`
   faults   on each machine of the cluster, and again after its power loss: starts its nodes and injects faults
