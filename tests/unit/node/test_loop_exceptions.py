@@ -36,6 +36,6 @@ def test_only_the_reset_of_an_abandoned_connection_is_not_an_error(
         future = {"future": loop.create_future(), "task": asyncio.current_task()}.get(source)
         log_loop_exception(loop, {"message": "unread", "exception": exception, "future": future})
 
-    with caplog.at_level(logging.INFO, "egressgate.node.runner"):
+    with caplog.at_level(logging.INFO, "egressgate.node.logs"):
         asyncio.run(report_exception())
     assert [record.levelno for record in caplog.records] == [expected_level]
