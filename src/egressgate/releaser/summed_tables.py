@@ -61,7 +61,8 @@ def read_summed_table(
             verify_while_reading(checksums, cancellation),
             ThreadPoolExecutor(count_hashing_threads()) as pool,
         ):
-            for query in queries:
+            # This is the order of the part, in which an object's digest needs no second download.
+            for query in sorted(queries, key=lambda query: -query.size):
                 summed = index.queries.get(plan.definition_digests[query.name]) if has_same_units else None
                 if summed is None:
                     causes.add_anomalies([Anomaly(Cause.UNSUMMED_QUERY, f"query {query.name!r}")], part.path)

@@ -4,14 +4,17 @@ Each slot follows its kind of day's protocol (parts/local_day.py, parts/store_da
 returns is in the day once that is sealed.
 """
 
+import errno
+import fcntl
 import hashlib
+import io
 import mmap
 import os
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, BinaryIO, Protocol, cast
+from typing import TYPE_CHECKING, Any, BinaryIO, Protocol, cast
 
 from egressgate.errors import FileChangedError, UnavailableError
 from egressgate.releaser.parts.completion import (
@@ -60,6 +63,24 @@ def open_slot(store: Store, day_directory: str, name: str) -> PartSlot:
     return _StoreSlot(cast("ObjectStore", store), day_directory, name)
 
 
+class _UncachedFile(io.FileIO):
+    """Writes aligned totals with `O_DIRECT`. Filling the page cache takes two to six times as long."""
+
+    def write(self, data: Any) -> int:
+        rest = view = memoryview(data).cast("B")
+        if size_bytes := len(view) - len(view) % mmap.PAGESIZE:
+            try:
+                fcntl.fcntl(self, fcntl.F_SETFL, os.O_DIRECT)
+                rest = view[super().write(view[:size_bytes]) :]
+            except OSError as error:
+                if error.errno != errno.EINVAL:  # The file system, the address or the offset rules it out.
+                    raise
+            fcntl.fcntl(self, fcntl.F_SETFL, 0)
+        while rest:
+            rest = rest[super().write(rest) :]
+        return len(view)
+
+
 class _LocalSlot(LocalDay):
     """A writer stages its file, deletes every other staged file of the slot, compares the part, and renames.
 
@@ -91,9 +112,8 @@ class _LocalSlot(LocalDay):
         staged_path = temporary_path.with_name(STAGED_PREFIX + temporary_path.name)
         self._delete_files(self._temporary_prefix)  # A killed writer's file is as large as the part.
         try:
-            with temporary_path.open("xb") as file:
+            with _UncachedFile(temporary_path, "x") as file:
                 write_content(file)
-                file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(staged_path)
             self._delete_files(STAGED_PREFIX + self._temporary_prefix, own_name=staged_path.name)

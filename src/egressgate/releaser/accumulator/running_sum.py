@@ -49,8 +49,9 @@ class RunningSum:
         self._is_closed = False
         self._totals_lock = threading.Lock()  # It guards the rest, which always has the same rows.
         self._added_records = bytearray()
-        self._totals = {
-            digest: map_memory(VALUE_SIZE_BYTES * query.size) for digest, query in plan.queries.items()
+        self._totals = {  # The largest comes first, so that its offset in the part is aligned.
+            digest: map_memory(VALUE_SIZE_BYTES * query.size)
+            for digest, query in sorted(plan.queries.items(), key=lambda item: -item[1].size)
         }
         self._diagnostics = dict.fromkeys(plan.queries, QueryDiagnostics(0, {}, 0, 0))
         self.is_damaged = False  # An addition failed halfway, so the totals must never be written.
