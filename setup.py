@@ -27,9 +27,14 @@ setup(
         Extension(
             "egressgate.privacy._sampler",
             ["src/egressgate/privacy/_sampler.c"],
+            depends=["src/egressgate/privacy/_sampler_vaes.h"],
             extra_compile_args=["-O3", "-Wextra"],
         ),
-        Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
+        Extension(
+            "egressgate.privacy._payload",
+            ["src/egressgate/privacy/_payload.c"],
+            extra_compile_args=["-O3", "-Wextra"],
+        ),
         Extension(
             "egressgate.releaser.readers._parquet_footer",
             ["src/egressgate/releaser/readers/_parquet_footer.c"],

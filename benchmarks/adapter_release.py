@@ -1,4 +1,4 @@
-"""One site's CPU time for a release of the adapter night's plan, from the announcement to the receipt.
+"""One site's CPU time for a release of the adapter night's plan, from the totals to the receipt.
 
     python -m benchmarks.adapter_release [--ranks 2 8 31 124] [--encodings int8 int16 int64]
 
@@ -64,7 +64,6 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
         async with ReleaseClient.from_config_file(site_directory / "releaser.toml") as client:
             cpu_before, start_time = measure.read_cpu_seconds(labels), time.perf_counter()
             encoded_plan = await client.fetch_plan()
-            await client.announce_release(encoded_plan, window)
             report = await client.submit_totals(encoded_plan, payloads, window)
             seconds.append(time.perf_counter() - start_time)
             cpu_seconds.append(measure.sum_cpu_by_label(labels, cpu_before))

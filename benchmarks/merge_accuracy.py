@@ -50,8 +50,7 @@ def measure_case(arguments: argparse.Namespace, case: Case) -> list[float]:
 
     def release_payload(site_index: int, query_name: str, payload: bytes) -> tuple[bytes, int]:
         grid_sigma = compute_grid_sigma(charges[site_index][query_name])
-        (noise,) = SAMPLERS["opendp"].draw_noise([(len(payload) // 8, grid_sigma)])
-        return add_noise(payload, noise), grid_sigma
+        return add_noise(SAMPLERS["auto"], payload, grid_sigma), grid_sigma
 
     training = Training(
         [max(1, arguments.contracts // (index + 1)) for index in range(arguments.sites)],

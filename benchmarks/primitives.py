@@ -22,7 +22,8 @@ import numpy as np
 from benchmarks.network_primitives import KEY, MESSAGE_BYTES, measure_network
 from egressgate.node.disk import open_disk
 from egressgate.privacy.accounting import compute_grid_sigma
-from egressgate.privacy.noise import SAMPLERS
+from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT
+from egressgate.privacy.noise import SAMPLERS, add_noise
 
 Results = dict[str, dict[str, float]]
 
@@ -60,11 +61,12 @@ def measure_noise(count: int) -> Results:
     sigma = compute_grid_sigma(NOISE_RHO)
     return {
         f"{name}_gaussian": {
-            "call_cpu_us": measure_cpu_us(partial(sampler.draw_noise, [(1, sigma)]), count // 20 + 1),
-            "value_cpu_us": measure_cpu_us(partial(sampler.draw_noise, [(2000, sigma)]), count // 500 + 1)
-            / 2000,
+            "call_cpu_us": measure_cpu_us(partial(add_noise, sampler, bytes(8), sigma), count // 20 + 1),
+            "value_cpu_us": measure_cpu_us(partial(sampler(len(noise), sigma), 0, noise), count // 500 + 1)
+            / len(noise),
         }
         for name, sampler in SAMPLERS.items()
+        for noise in [np.empty(2000 if name == "opendp" else NOISE_BLOCK_VALUE_COUNT, np.int64)]
     }
 
 

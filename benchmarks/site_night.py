@@ -38,7 +38,7 @@ import tomli_w
 from benchmarks import workload
 from benchmarks.egress_proxy import EgressProxy
 from benchmarks.single_site import summarize_latencies
-from egressgate.api.announcement import PATH_CHECK_LEADS_SECONDS
+from egressgate.api.path_check import PATH_CHECK_LEADS_SECONDS
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.topology import load_topology
@@ -106,7 +106,7 @@ class SiteNights:
                     proxy.close_tunnels() if connections == "closed" else proxy.forget_tunnels()
                 )
             await asyncio.sleep(send_time - 0.5 - time.time())
-            await (client.fetch_plan() if form == "serve" else client.announce_release(encoded_plan, window))
+            await client.fetch_plan()
             await asyncio.sleep(send_time - 0.01 - time.time())
             uploaded_bytes, connection_count = proxy.uploaded_bytes, proxy.connection_count
             await asyncio.sleep(send_time - time.time())

@@ -1,9 +1,8 @@
 """One site's release at real update widths, from the totals to the verified receipt, beside its roofline.
 
-    python -m benchmarks.wide_release [--noise-sampler native] [--no-announcement] [--shape 7680x1 ...]
+    python -m benchmarks.wide_release [--noise-sampler opendp] [--encoding int8] [--shape 41943040x1 ...]
 
-After an announcement it waits for the draw, as a releaser's read would, so the time is the rest of the path:
-encoding, hashing, replication, delivery and verification. Every value is checked against its total.
+Every value is downloaded afterwards, and checked against its total.
 
 The roofline is the time of a release of one value, which has the same round trips, signatures and syncs, plus
 the work that each byte needs on the critical path, at its cost in a tight loop.
@@ -29,6 +28,7 @@ import uvloop
 
 from benchmarks import fleet_measurements as measure
 from benchmarks import workload
+from benchmarks.chunk_transfer import read_peak_mib
 from benchmarks.fleet_night import start_cluster_with_sampler
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions
@@ -40,16 +40,14 @@ from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import create_client_context, create_server_context
 
 DEFAULT_SHAPES = ("7680x1", "7680x8", "50000x2", "65536x16")
-# Steps that follow each other. Transfers: to the leader, a follower, the shard, its peer, and the reply.
-# Hashes: the payload at the leader, a follower, the shard and the releaser, and the signed body at both ends.
-STEP_COUNTS = {"transfer": 5, "hash": 6, "sync": 2, "convert": 1}
+# The payload's steps, which follow the upload of the totals and each other. Transfers: to a follower, the
+# shard and its peer. Hashes: at the leader, a follower and the shard. Syncs: on a follower and the shard.
+STEP_COUNTS = {"transfer": 3, "hash": 3, "sync": 2}
 
 
 async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namespace) -> dict[str, Any]:
     nodes, generator = await asyncio.to_thread(cluster.get_status), np.random.default_rng(1)
-    gates = [node for node in nodes if node.role == "gate"]
     labels = measure.label_processes(nodes) | {os.getpid(): "releaser"}
-    value_count = sum(query.size for query in plan.queries)
     seconds, cpu_seconds = [], []
     async with ReleaseClient.from_config_file(cluster.directory / "sites/site-0000/releaser.toml") as client:
         encoded_plan = await client.fetch_plan()
@@ -57,26 +55,23 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
             window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=age_days)
             totals = {query.name: generator.integers(-(2**40), 2**40, query.size) for query in plan.queries}
             payloads = {name: values.astype("<i8").tobytes() for name, values in totals.items()}
-            if not arguments.no_announcement and value_count > 1:
-                await client.announce_release(encoded_plan, window)
-                async with asyncio.timeout(100):
-                    while measure.sum_metric(gates, "reserved_noise_values") < value_count:  # noqa: ASYNC110
-                        await asyncio.sleep(0.05)
             await asyncio.sleep(0.1)
             await client.fetch_plan()  # As in `release`, the roster's confirmation precedes the totals.
             cpu_before, start_time = measure.read_cpu_seconds(labels), time.perf_counter()
-            report = await client.submit_totals(encoded_plan, payloads, window)
+            report = await client.submit_totals(encoded_plan, payloads, window, downloads_values=False)
             seconds.append(time.perf_counter() - start_time)
             cpu_seconds.append(measure.sum_cpu_by_label(labels, cpu_before))
-            report_values = {release.query: release for release in report.releases}
-            for query in plan.queries:
-                release, expected = report_values[query.name], totals[query.name] * get_grid_step(query)
+            for release in report.releases:
                 if release.status != "delivered" or release.duplicate:
-                    raise ValueError(f"query {query.name} is {release.status}: {release.reason}")
+                    raise ValueError(f"query {release.query} is {release.status}: {release.reason}")
+            for release in (await client.submit_totals(encoded_plan, payloads, window)).releases:
+                query = plan.get_query(release.query)
+                expected = totals[query.name] * get_grid_step(query)
                 workload.check_values(query, release.values, expected, 0, release.sigma)
     return {
         "median_ms": round(1000 * statistics.median(seconds[1:]), 1),
         "max_ms": round(1000 * max(seconds[1:]), 1),
+        "leader_peak_mib": (await asyncio.to_thread(read_peak_mib, cluster))["gate-leader"],
         "cpu_ms": {
             label: round(1000 * statistics.median(each[label] for each in cpu_seconds[1:]))
             for label in ("releaser", "gate-leader", "gate", "aggregator")
@@ -84,8 +79,7 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
     }
 
 
-def measure_shape(dimension: int, query_count: int, arguments: argparse.Namespace) -> dict[str, Any]:
-    plan = workload.build_update_plan(dimension, query_count)
+def measure_plan(plan: Plan, arguments: argparse.Namespace) -> dict[str, Any]:
     with tempfile.TemporaryDirectory(prefix="wide-release-") as directory:
         try:
             options = ClusterOptions(site_count=1, plan=plan)
@@ -127,8 +121,8 @@ def measure_transfer_ms(data: bytes, directory: Path) -> float:
             return measure_median_ms(transfer_data)
 
 
-def measure_steps_ms(value_count: int) -> dict[str, float]:
-    data = os.urandom(value_count * VALUE_SIZE_BYTES)
+def measure_steps_ms(size_bytes: int) -> dict[str, float]:
+    data = os.urandom(size_bytes)
     with (
         tempfile.TemporaryDirectory() as directory,
         (Path(directory) / "log").open("wb", buffering=0) as file,
@@ -137,7 +131,6 @@ def measure_steps_ms(value_count: int) -> dict[str, float]:
             "transfer": measure_transfer_ms(data, Path(directory) / "tls"),
             "hash": measure_median_ms(lambda: hashlib.sha256(data).digest()),
             "sync": measure_median_ms(lambda: (file.write(data), os.fdatasync(file.fileno()))),
-            "convert": measure_median_ms(lambda: (np.frombuffer(data, "<i8") * 0.5).tolist()),
         }
 
 
@@ -147,23 +140,24 @@ def main() -> None:
     )
     parser.add_argument("--shape", nargs="+", default=DEFAULT_SHAPES, help="DIMENSIONxQUERY_COUNT")
     parser.add_argument("--noise-sampler", choices=("opendp", "native"))
-    parser.add_argument("--no-announcement", action="store_true", help="the time then includes the draw")
+    parser.add_argument("--encoding", choices=("int8", "int16", "int64"), default="int64")
     parser.add_argument("--releases", type=int, default=9, help="timed, after one that is not; at most 35")
     arguments = parser.parse_args()
-    fixed_ms, fixed_steps_ms = measure_shape(1, 1, arguments)["median_ms"], measure_steps_ms(1)
+    fixed_ms = measure_plan(workload.build_update_plan(1, 1), arguments)["median_ms"]
+    fixed_steps_ms = measure_steps_ms(VALUE_SIZE_BYTES)
     print(json.dumps({"value_count": 1, "median_ms": fixed_ms}), flush=True)
     for shape in arguments.shape:
         dimension, query_count = map(int, shape.split("x"))
-        result, steps_ms = (
-            measure_shape(dimension, query_count, arguments),
-            measure_steps_ms(dimension * query_count),
+        plan = workload.build_update_plan(dimension, query_count, arguments.encoding)
+        result, steps_ms = measure_plan(plan, arguments), measure_steps_ms(plan.payload_size_bytes)
+        costs_ms = {step: max(0, steps_ms[step] - fixed_steps_ms[step]) for step in STEP_COUNTS}
+        terms_ms = {step: count * costs_ms[step] for step, count in STEP_COUNTS.items()}
+        terms_ms["totals"] = (
+            costs_ms["transfer"] * plan.value_count * VALUE_SIZE_BYTES / plan.payload_size_bytes
         )
-        terms_ms = {
-            step: count * max(0, steps_ms[step] - fixed_steps_ms[step]) for step, count in STEP_COUNTS.items()
-        }
         roofline = {"roofline_ms": round(fixed_ms + sum(terms_ms.values()), 1)}
         terms = {"terms_ms": {step: round(value, 1) for step, value in terms_ms.items()}}
-        print(json.dumps({"value_count": dimension * query_count} | result | roofline | terms), flush=True)
+        print(json.dumps({"value_count": plan.value_count} | result | roofline | terms), flush=True)
 
 
 if __name__ == "__main__":

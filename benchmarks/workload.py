@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 import tomli_w
 from numpy.typing import NDArray
 
+from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import Plan, Query, parse_plan_toml
 from egressgate.releaser.writer import OutcomeWriter
 
@@ -62,7 +63,7 @@ def build_plan(dimension: int = REFERENCE_DIMENSION) -> Plan:
     return parse_plan_toml(build_plan_toml(dimension))
 
 
-def build_update_plan(dimension: int, query_count: int) -> Plan:
+def build_update_plan(dimension: int, query_count: int, encoding: Encoding = "int64") -> Plan:
     """Return a plan of vector sums alone. The task types are divided among them, as far as they go."""
     task_types = LABELS[FILTER_COLUMN]
     queries = tuple(
@@ -72,6 +73,7 @@ def build_update_plan(dimension: int, query_count: int) -> Plan:
             column="update",
             dimension=dimension,
             clip_norm=1.5,
+            encoding=encoding,
             where={FILTER_COLUMN: tuple(task_types[index % len(task_types) :: query_count])},
         )
         for index in range(query_count)

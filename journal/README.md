@@ -16,6 +16,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [block-encodings](block-encodings.md): int8 and int16 payloads
 - [weekly-queries](weekly-queries.md): The charges and withdrawals of weekly queries
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
+- [seeded-sampler](seeded-sampler.md): Noise as a function of a seed
+- [release-pipeline](release-pipeline.md): Noise as the totals arrive
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
 - [producer-checks](producer-checks.md): The producer's call fails, not the night
 - [backlog](backlog.md): A backlog ends with its period
@@ -70,6 +72,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [group-identity](group-identity.md): A node checks whose disk it has, and whose peer it is
 - [stop](stop.md): Stopping without the outside
 - [format-3](format-3.md): Chained commands and logged stops
+- [format-4](format-4.md): Log format 4
 - [withdrawal-success](withdrawal-success.md): A withdrawal succeeds once two services hold it
 - [undecidable-unwitnessed-stop](undecidable-unwitnessed-stop.md): Whether a restored gate had an unwitnessed stop
 - [undecidable-undated-withdrawal](undecidable-undated-withdrawal.md): The date of a withdrawal that 0.3.0 logged during an outage

@@ -1,5 +1,7 @@
 # A native sampler for wide queries
 
+Version 0.7.0 kept this algorithm and its proof, and [changed its random bits](seeded-sampler.md) and the limit of 16,384 below.
+
 The default, `"auto"`, uses it above 16,384 values in a query. Narrow queries keep OpenDP, which has had outside review: the whole guarantee rests on the sampler, and no audit can detect a defect in it.
 
 **Problem.** OpenDP takes 11 to 19 µs for a value, or minutes for the largest plan. The first native sampler still took two thirds of a gate leader's CPU time for an adapter.

@@ -1,5 +1,7 @@
 # Noise in advance, for an announced release only
 
+Version 0.7.0 replaced this with [the release pipeline](release-pipeline.md).
+
 **Problem.** With OpenDP, a release of 61,440 values took 1.6 s, nearly all of it in the draw, while the leader had been idle during the read.
 
 | Option | Outcome |

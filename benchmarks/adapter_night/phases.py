@@ -29,11 +29,11 @@ RELEASER_PROBES = {
     "totals_upload": "egressgate.releaser.sending.totals_sender.TotalsSender._upload_totals",
 }
 GATE_PROBES = {
-    "noise": "egressgate.gate.sequencer.Sequencer._add_noise",
+    "noise": "egressgate.gate.payload_builder.PayloadBuilder._store_file",
     "entries": "egressgate.signedlog.mirror_link.MirrorLink.send_leaves",
     "chunks": "egressgate.gate.file_delivery.FileDeliverer._upload_files",
     "cosigning": "egressgate.signedlog.publisher.Publisher._run_round",
-    "replication": "egressgate.gate.sequencer.Sequencer._commit_batch",
+    "replication": "egressgate.gate.payload_builder.PayloadBuilder.build_payloads",
 }
 _SPAN_FILE_NAME = "spans.txt"
 

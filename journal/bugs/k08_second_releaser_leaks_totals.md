@@ -18,7 +18,7 @@ in the expected failure `test_running_copy_of_a_gate_gets_no_totals_after_its_re
 as an idle gate, so any fix needs a witness round before each run's totals. There are two points for it:
 
 - At the request for the plan, or the announcement. That is ruled out: the vendor would see when reading starts and ends, and so learn about the table's size.
-  The [threat model](../../docs/security.md#noise-in-advance) promises that an announcement causes no request outside the site.
+  The [threat model](../../docs/security.md#noise) promises that an announcement causes no request outside the site.
 - After reading: the releaser sends empty totals first, and real ones once the leader has had a new round. It would not bind a copy that runs 0.3.0 or altered code.
 
 **The second was built in four variants, and none was kept.** In each, the releaser always sends empty totals first, and the leader asks the witnesses before it answers.

@@ -16,6 +16,9 @@ MAX_DELIVERY_CHUNK_COUNT = 64
 MAX_DELIVERY_REQUEST_BYTES = MAX_DELIVERY_CHUNK_COUNT * CHUNK_SIZE_BYTES + 2**19
 # Of the items in one page of a list, so that the whole reply stays below that limit too.
 MAX_PAGE_BYTES = 512 * 2**10
+# Of the int64 totals of the largest plan, and of one request that uploads them inside the site.
+MAX_TOTALS_BYTES = 2**30
+MAX_TOTALS_RANGE_CHUNK_COUNT = 32
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
 MAX_INLINE_TOTALS_BYTES = 9 * 2**20
 # The largest plan's 128 MiB of float64, and other tensors. Adam's state, of twice the size, must fit a file.

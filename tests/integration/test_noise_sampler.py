@@ -37,7 +37,7 @@ def test_setting_selects_the_sampler_and_defaults_to_opendp(tmp_path: Path) -> N
         path.write_text(line + default_text)
         with mock.patch.object(service, "GateService") as create_gate:
             service.create_service(load_config(path, GateConfig), mock.Mock(), mock.Mock())
-        assert SAMPLERS[name].draw_noise in create_gate.call_args.args
+        assert SAMPLERS[name] in create_gate.call_args.args
     path.write_text('noise_sampler = "numpy"\n' + default_text)
     with pytest.raises(InputError, match="noise_sampler"):
         load_config(path, GateConfig)

@@ -57,8 +57,8 @@ class WindowQueries(Message, frozen=True, kw_only=True):
 class TotalsUpload(Message, frozen=True, kw_only=True):
     """Names totals that `gate_files.UPLOAD_TOTALS` carries."""
 
-    reading_id: RandomId
-    sha256: Digest
+    reading_id: RandomId  # Random for each reading, so that no release mixes the totals of two.
+    sha256: Digest | msgspec.UnsetType = msgspec.UNSET  # Of the totals. Only a gate of 0.6.0 needs it.
     sizes_bytes: dict[Name, Count]  # By query, in the order of the upload.
 
 

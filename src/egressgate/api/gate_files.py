@@ -1,13 +1,16 @@
 """The gate's endpoints for chunks, inside the site, and the client's side of a download."""
 
 from collections.abc import Awaitable, Callable
+from typing import Annotated
+
+import msgspec
 
 from egressgate.api.gate import RandomId
 from egressgate.api.log import Message
-from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
+from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.ledger.canonical import Count, Digest
-from egressgate.ledger.payload_file import FileSize, PayloadFile
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_TOTALS_BYTES, MAX_TOTALS_RANGE_CHUNK_COUNT
 from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.rpc import Endpoint
 
@@ -19,20 +22,29 @@ class ReleaseChunksRequest(Message, frozen=True, kw_only=True):
     end: ChunkIndex
 
 
+_TotalsChunkIndex = Annotated[int, msgspec.Meta(ge=0, le=MAX_TOTALS_BYTES // CHUNK_SIZE_BYTES)]
+
+
 class TotalsChunks(Message, frozen=True, kw_only=True):
     reading_id: RandomId
-    # Of the concatenated totals of one reading of the outcomes. Their chunks need no digests of their own.
-    size_bytes: FileSize
-    sha256: Digest
-    start: ChunkIndex
-    data: ChunkData
+    # Of the concatenated totals of one reading of the outcomes.
+    size_bytes: Annotated[int, msgspec.Meta(ge=1, le=MAX_TOTALS_BYTES)]
+    sha256: Digest | msgspec.UnsetType = msgspec.UNSET  # As in `TotalsUpload`.
+    start: _TotalsChunkIndex
+    data: Annotated[memoryview, msgspec.Meta(max_length=MAX_TOTALS_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
 
     def __repr__(self) -> str:
         return f"TotalsChunks(start={self.start})"
 
 
-# Role releaser. Leader only.
-UPLOAD_TOTALS = Endpoint("/v1/totals-chunks", TotalsChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES)
+class MissingTotals(Message, frozen=True, kw_only=True):
+    indexes: list[_TotalsChunkIndex]  # Of the chunks that the leader still needs.
+
+
+# Role releaser. Leader only. It follows a release request that has failed with NotFoundError.
+UPLOAD_TOTALS = Endpoint(
+    "/v1/totals-chunks", TotalsChunks, MissingTotals, (MAX_TOTALS_RANGE_CHUNK_COUNT + 1) * CHUNK_SIZE_BYTES
+)
 # Roles releaser, auditor and owner. Any verified replica, for a witnessed index. NotFoundError if it is lost.
 READ_RELEASE_CHUNKS = Endpoint("/v1/release-chunks", ReleaseChunksRequest, Chunks)
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from egressgate.api.gate import GET_PLAN, GET_POLICY, RELEASE, SUBMIT_COMMAND
 from egressgate.api.stop import STOP
 from egressgate.errors import ConflictError
+from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import HttpClient, Request, Response
@@ -30,7 +31,9 @@ UNCHECKED_HEADER = "egressgate-unchecked"
 # In a release request: admit nothing if the window has any release.
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 # In a release request. Without them, a gate of 0.6.0 takes the releaser for an older one.
-_CAPABILITY_HEADERS = {"egressgate-payload-files": "1", "egressgate-erased-payloads": "1"}
+_FORMAT_3_HEADERS = {"egressgate-payload-files": "1", "egressgate-erased-payloads": "1"}
+# In a release request: the newest log format whose entries the releaser reads.
+_LOG_FORMAT_HEADER = "egressgate-log-format"
 # In a reply with a confirmed log: its generation and size. A release request repeats the value that its
 # client had before it first sent that `attempt_id`, and accepts an `is_duplicate` of None.
 LOG_SIZE_HEADER = "egressgate-log-size"
@@ -61,6 +64,11 @@ def parse_policy_version(headers: Mapping[str, str]) -> PolicyVersion | None:
     value = headers.get(POLICY_VERSION_HEADER, "")
     version = PolicyVersion(*map(int, value.split(","))) if _HEADER_PATTERN.fullmatch(value) else None
     return version if version and version.day <= _MAX_DAY else None
+
+
+def is_format_3_releaser(headers: Mapping[str, str]) -> bool:
+    """Return whether a release request comes from 0.6.0, and not from a later version or another client."""
+    return _FORMAT_3_HEADERS.keys() <= headers.keys() and _LOG_FORMAT_HEADER not in headers
 
 
 def parse_log_size(headers: Mapping[str, str]) -> tuple[int, int] | None:
@@ -107,7 +115,7 @@ class PolicyVersionClient:
                 request = _add_headers(request, self._version.build_headers())
             return await self._send_once(base_url, request, timeout_seconds)
         if request.path == RELEASE.path:
-            request = _add_headers(request, _CAPABILITY_HEADERS)
+            request = _add_headers(request, {**_FORMAT_3_HEADERS, _LOG_FORMAT_HEADER: str(LOG_FORMAT)})
             request = self._add_log_size(request)
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})

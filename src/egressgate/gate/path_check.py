@@ -2,8 +2,8 @@
 
 import asyncio
 
-from egressgate.api.announcement import PATH_CHECK_LEADS_SECONDS
 from egressgate.api.log import Empty
+from egressgate.api.path_check import PATH_CHECK_LEADS_SECONDS
 from egressgate.gate.periods import GateLog
 
 

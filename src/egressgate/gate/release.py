@@ -1,20 +1,20 @@
 """One release request, from the releaser's totals to the reply with its proofs."""
 
 import asyncio
-import contextlib
-from collections.abc import AsyncIterator, Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries, WindowRequest
 from egressgate.api.policy_version import PolicyVersion
-from egressgate.errors import InputError, NotFoundError, SignatureError, UnavailableError
+from egressgate.errors import SignatureError, UnavailableError
 from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
 from egressgate.gate.late_entries import UNREAD_SHARD_REASON, awaits_shard_entries
 from egressgate.gate.payload_arrival import find_release_status
+from egressgate.gate.payload_builder import MissingTotalsError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.totals_uploads import TotalsUploads
@@ -69,7 +69,8 @@ async def run_release(
 
     `first_log_size` is a generation and a size that the log had before any request with this attempt ID.
     """
-    # 1. The releaser has clipped and summed its rows. The totals exist in memory only.
+    # 1. The releaser has clipped and summed its rows. The totals exist in memory only, and large
+    #    ones only until each block has its noise (`TotalsUploads`).
     log.require_leadership()
     loop = asyncio.get_running_loop()
     deadline, progress = loop.time() + request.wait_seconds, _ProgressReporter(send_heartbeat)
@@ -82,11 +83,14 @@ async def run_release(
         await log.confirm_leadership()  # Another leader may have logged the revocation of this client.
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
-        async with _add_uploaded_totals(uploads, request) as complete_request:
+        try:
             refusals = await sequencer.submit_request(
-                complete_request, new_queries, version, requires_new_window
+                request, new_queries, version, requires_new_window, await uploads.find_payloads(request)
             )
-        del complete_request
+        except MissingTotalsError as error:  # The client uploads them, and repeats this request.
+            if request.upload:
+                uploads.open_upload(request.window, request.upload, error.charges)
+            raise
         committed = _find_releases(log, request, new_queries)
         log_release(request.window, [position.index for position in committed.values()], refusals)
         positions |= committed
@@ -94,7 +98,7 @@ async def run_release(
             log.open_mirror_connection()  # Step 5 would otherwise connect only after step 4.
             progress.report_commit()
     if request.upload and request.totals.keys() <= positions.keys() | refusals.keys():
-        uploads.discard_totals(request.upload)
+        uploads.discard_upload(request.upload.reading_id)
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 
@@ -122,21 +126,6 @@ async def run_release(
         raise UnavailableError("a recovery has discarded the release's unwitnessed entry; send it again")
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
     return _build_reply(log, request, generation, positions, refusals, delay_reason, first_log_size)
-
-
-@contextlib.asynccontextmanager
-async def _add_uploaded_totals(
-    uploads: TotalsUploads, request: ReleaseRequest
-) -> AsyncIterator[ReleaseRequest]:
-    """Without its upload, a request goes on with empty totals until the gate could admit them."""
-    uploaded = await uploads.find_totals(request.upload) if request.upload else {}
-    try:
-        totals = {query: (uploaded or {}).get(query, data) for query, data in request.totals.items()}
-        yield msgspec.structs.replace(request, totals=totals)
-    except InputError as error:
-        if uploaded is None and type(error) is InputError:
-            raise NotFoundError("the leader lacks chunks of the totals; nothing was charged") from None
-        raise
 
 
 async def find_released_queries(log: GateLog, request: WindowRequest) -> WindowQueries:

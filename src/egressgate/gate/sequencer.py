@@ -2,15 +2,11 @@
 
 import asyncio
 import collections
-import contextlib
-import functools
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from egressgate import limits
 from egressgate.api.gate import ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import (
@@ -20,7 +16,7 @@ from egressgate.errors import (
     InputError,
     UnavailableError,
 )
-from egressgate.gate.noise_supply import NoiseSupply
+from egressgate.gate.payload_builder import PayloadBuilder, UploadedPayloads, is_stored_as_file
 from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
@@ -34,17 +30,17 @@ from egressgate.ledger.admission import admit_queries
 from egressgate.ledger.cadence import compute_first_window
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LogFeature
-from egressgate.ledger.payload_file import PayloadFile, describe_payload
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
-from egressgate.privacy.noise import add_noise
-from egressgate.privacy.plan import VALUE_SIZE_BYTES
+from egressgate.privacy.noise import Sampler
 from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
-# Of totals. It also bounds a record, because a batch is the whole queue. A larger upload is queued alone.
+# Of totals and payloads in memory. It also bounds a record, because a batch can be the whole queue.
 MAX_QUEUED_BYTES = 16 * 2**20
 _PARTIAL_WINDOW_REFUSAL = "partly-released: another request has released other queries of this window"
 
@@ -55,32 +51,41 @@ class _Submission:
     queries: list[str]  # The request's keys that had no release when it arrived.
     version: PolicyVersion
     requires_new_window: bool
+    builder: PayloadBuilder
     refusals: dict[str, str] = field(default_factory=dict)  # The reason, by query.
-    # By query: the noised values, and the charge for which they were drawn.
-    payloads: dict[str, tuple[Charge, bytes | PayloadFile]] = field(default_factory=dict)
     error: EgressGateError | None = None
     is_finished: bool = False
 
-    def count_bytes(self) -> int:
-        return sum(len(self.request.totals[query]) for query in self.queries)
+    def shares_key(self, other: "_Submission") -> bool:
+        return self.request.window == other.request.window and not set(self.queries).isdisjoint(other.queries)
 
 
 class Sequencer:
-    """Commits the queued requests in one record, while the next batch queues behind it."""
+    """Commits the queued requests in one record, while the next batch queues behind it.
 
-    def __init__(self, log: GateLog, noise_supply: NoiseSupply) -> None:
+    A request with files leaves its batch until a majority has them, and is then admitted again. So no
+    command, stop or release of another key waits for a file.
+    """
+
+    def __init__(self, log: GateLog, sampler: Sampler) -> None:
         self._backoff = Backoff(log.environment.random)
+        self._file_backoff = Backoff(log.environment.random)
         self._log = log
-        self._noise_supply = noise_supply
+        self._sampler = sampler
         self._withdrawals = WithdrawalIndex(log)
-        self._queue: collections.deque[_Submission] = collections.deque()
-        self._file_holds = contextlib.ExitStack()  # Of the files of the batch that is being committed.
-        self._unreplicated_files: list[PayloadFile] = []
+        self._queue: collections.deque[_Submission] = collections.deque()  # Those whose client is waiting.
+        # Each builds the files of one submission, which then commits even if its client has stopped waiting.
+        self._file_tasks: dict[_Submission, asyncio.Task[None]] = {}
         self.is_waiting_for_noise = False
 
     @property
     def delay_reason(self) -> str | None:
-        return describe_restore_delay(self._log) or self._log.file_delay_reason or self._backoff.delay_reason
+        return (
+            describe_restore_delay(self._log)
+            or self._log.file_delay_reason
+            or self._backoff.delay_reason
+            or (self._file_backoff.delay_reason if self._file_tasks else None)
+        )
 
     @property
     def queue_length(self) -> int:
@@ -92,6 +97,7 @@ class Sequencer:
         queries: list[str],
         version: PolicyVersion,
         requires_new_window: bool,
+        uploaded: UploadedPayloads | None = None,
     ) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
@@ -116,9 +122,13 @@ class Sequencer:
             lambda: self._log.is_checked, deadline - loop.time()
         ):
             return {}
-        submission = _Submission(request, queries, version, requires_new_window)
-        queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
-        if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or (self._queue and queued_bytes > MAX_QUEUED_BYTES):
+        builder = PayloadBuilder(self._log, self._sampler, request, uploaded or {})
+        submission, earlier = (
+            _Submission(request, queries, version, requires_new_window, builder),
+            self._list_all(),
+        )
+        queued_bytes = sum(each.builder.count_record_bytes() for each in (*earlier, submission))
+        if len(earlier) >= MAX_QUEUED_REQUEST_COUNT or (earlier and queued_bytes > MAX_QUEUED_BYTES):
             raise UnavailableError("the gate's release queue is full; nothing was charged")
         self._queue.append(submission)
         self._log.notify_waiters()
@@ -136,128 +146,125 @@ class Sequencer:
 
     async def sequence_forever(self) -> None:
         log = self._log
-        while True:
-            if not self._queue:
-                await self._noise_supply.prepare_sampler()
-            await log.wait_as_leader(lambda: bool(self._queue) or is_period_due(log))
-            with self._file_holds:
+        try:
+            while True:
+                await log.wait_as_leader(lambda: bool(self._list_ready()) or is_period_due(log))
+                for task in self._file_tasks.values():
+                    if task.done():
+                        task.result()  # A disk error stops the node.
                 await self._backoff.run_attempt(self._commit_batch)
+        finally:
+            for submission in list(self._file_tasks):
+                self._end_file_task(submission)
+
+    def _list_all(self) -> list[_Submission]:
+        return list(dict.fromkeys((*self._file_tasks, *self._queue)))
+
+    def _list_ready(self) -> list[_Submission]:
+        return [submission for submission in self._list_all() if not self._awaits_files(submission)]
+
+    def _awaits_files(self, submission: _Submission) -> bool:
+        """Another request for the same key waits too, so that it draws no second file."""
+        return any(not task.done() and submission.shares_key(each) for each, task in self._file_tasks.items())
 
     async def _commit_batch(self) -> None:
-        async with self._log.open_draft() as draft:
-            await update_time(self._log, draft)
-            if not draft.leaves and any(_depends_on_time(draft, each) for each in self._queue):
-                await update_time(self._log, draft, is_forced=True)
-            batch = list(self._queue)
-            for submission in batch:
-                submission.payloads.clear()
-            await self._add_batch(draft, batch)
-        # Files are copied outside the append lock, so that an owner's command passes them. The batch is then
-        # admitted again. Only a new period that changes a charge causes a further pass.
-        while self._unreplicated_files:
-            await self._log.replicate_files(self._unreplicated_files)
+        try:
             async with self._log.open_draft() as draft:
                 await update_time(self._log, draft)
-                await self._add_batch(draft, batch)
-        if not draft.leaves:
+                if not draft.leaves and any(_depends_on_time(draft, each) for each in self._list_ready()):
+                    await update_time(self._log, draft, is_forced=True)
+                decided = [each for each in self._list_ready() if await self._add_submission(draft, each)]
+        except UnavailableError:
+            for submission, task in list(self._file_tasks.items()):
+                if task.done() and submission not in self._queue:
+                    self._end_file_task(submission)
+            raise
+        if not draft.leaves and (decided or not self._file_tasks):
             await self._log.confirm_leadership()  # A deposed leader must not refuse from a stale ledger.
-        for submission in batch:
-            submission.is_finished = True
-            if submission in self._queue:
-                self._queue.remove(submission)
+        for submission in decided:
+            self._finish_submission(submission)
+
+    def _finish_submission(self, submission: _Submission) -> None:
+        submission.is_finished = True
+        if submission in self._queue:
+            self._queue.remove(submission)
+        self._end_file_task(submission)
         self._log.notify_waiters()
 
-    async def _add_batch(self, draft: Draft[SiteLedger], batch: list[_Submission]) -> None:
-        """Add the releases of `batch` to `draft`, unless that creates files, which must be copied first."""
-        self._unreplicated_files, has_period_entry = [], bool(draft.leaves)
-        for submission in batch:
-            submission.refusals, submission.error = {}, None
-            try:
-                await self._add_releases(draft, submission)
-            except (InputError, OutdatedRequestError, ActionNeededError) as error:
-                submission.error = error
-        if self._unreplicated_files:
-            draft.truncate_leaves(int(has_period_entry))
+    def _end_file_task(self, submission: _Submission) -> None:
+        if (task := self._file_tasks.pop(submission, None)) is not None:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # Otherwise the event loop logs it as unread.
+            submission.builder.release_files()
 
-    async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
+    async def _add_submission(self, draft: Draft[SiteLedger], submission: _Submission) -> bool:
+        """Return whether `draft` decides `submission`, which may instead wait for files."""
+        if self._awaits_files(submission):
+            return False
+        submission.refusals, submission.error = {}, None
+        try:
+            return await self._add_releases(draft, submission)
+        except (InputError, OutdatedRequestError, ActionNeededError) as error:
+            submission.error = error
+            return True
+
+    async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> bool:
         request, time_seconds = submission.request, draft.time_seconds
         check_policy_version(submission.version, draft, request.window)
         await repeat_lost_stop(self._log, submission.version)
         queries = _list_new_queries(draft, submission)
         if get_pending_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
-            return
+            return True
         withdrawn = self._withdrawals.find_refusals(draft.state.plan, request.window, queries, time_seconds)
         charges, refusals = admit_queries(
             draft.state, request.window, [each for each in queries if each not in withdrawn], time_seconds
         )
         if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
             charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
-        # Only an admitted query needs its totals, so a request without them gets every refusal.
-        for query, charge in charges.items():
-            if len(request.totals[query]) != charge.value_count * VALUE_SIZE_BYTES:
-                raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
-        submission.refusals = withdrawn | refusals
-        await self._add_noise(draft.state, submission, charges)
-        leaves = []
-        for query, charge in charges.items():
-            entry, (_, payload) = (
-                _build_entry(request, query, charge, time_seconds),
-                submission.payloads[query],
-            )
-            if draft.state.supports_feature(LogFeature.REPLAY):
-                entry = replace(entry, replay_sha256=self._log.environment.random.randbytes(32).hex())
-            leaves.append(
-                entry.build_file_leaf(payload)
-                if isinstance(payload, PayloadFile)
-                else entry.build_leaf(payload)
-            )
-        draft.add_leaves(leaves, request.attempt_id)
-
-    async def _add_noise(
-        self, ledger: SiteLedger, submission: _Submission, charges: dict[str, Charge]
-    ) -> None:
-        """Give `submission` a payload for each of `charges` that an earlier pass has not noised."""
-        payloads = submission.payloads
-        charges = {
-            query: charge
-            for query, charge in charges.items()
-            if query not in payloads or payloads[query][0] != charge
-        }
-        file_sizes = {
-            query: charge.payload_size_bytes
-            for query, charge in charges.items()
-            if stores_payload_files(ledger) and charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
-        }
-        if file_sizes:
-            await self._log.require_space(sum(file_sizes.values()))
+        builder = submission.builder
+        builder.require_totals(charges)
+        submission.refusals, unbuilt = withdrawn | refusals, builder.select_unbuilt(charges)
+        if any(is_stored_as_file(draft.state, charge) for charge in unbuilt.values()):
+            task = asyncio.create_task(self._build_files(draft.base_state, submission, unbuilt))
+            task.add_done_callback(lambda _: self._log.notify_waiters())
+            self._file_tasks[submission] = task
+            return False
         self.is_waiting_for_noise = True
         try:
-            draws = await self._noise_supply.take_noise(ledger, charges)
+            await builder.build_payloads(draft.state, unbuilt)
         finally:
             self.is_waiting_for_noise = False
-        for query, charge in charges.items():
-            build_payload = functools.partial(
-                add_noise, submission.request.totals[query], draws.pop(query), charge.encoding
-            )
-            payloads[query] = (
-                charge,
-                (await self._store_file(build_payload) if query in file_sizes else build_payload()),
-            )
+        leaves = [self._build_leaf(draft, submission, query, charge) for query, charge in charges.items()]
+        draft.add_leaves(leaves, request.attempt_id)
+        return True
 
-    async def _store_file(self, build_payload: Callable[[], bytes]) -> PayloadFile:
-        """A crash before the commit leaves a file that no entry names. It is never sent, and is deleted."""
-        run_in_worker = self._log.environment.run_in_worker
-        payload = await run_in_worker(build_payload)
-        file = await run_in_worker(functools.partial(describe_payload, payload))
-        self._file_holds.enter_context(self._log.payloads.hold_files([file]))
-        await self._log.payloads.write_file(file, payload)
-        self._unreplicated_files.append(file)
-        return file
+    async def _build_files(
+        self, ledger: SiteLedger, submission: _Submission, charges: dict[str, Charge]
+    ) -> None:
+        """After a failure, the next batch starts this again, unless the client has stopped waiting."""
 
+        async def build_payloads() -> None:
+            try:
+                await submission.builder.build_payloads(ledger, charges)
+            except (InputError, ActionNeededError) as error:
+                await self._log.confirm_leadership()  # Another leader may have logged the release.
+                submission.error = error
+                self._finish_submission(submission)
 
-def stores_payload_files(ledger: SiteLedger) -> bool:
-    return ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+        if not await self._file_backoff.run_attempt(build_payloads) and submission not in self._queue:
+            self._end_file_task(submission)
+
+    def _build_leaf(
+        self, draft: Draft[SiteLedger], submission: _Submission, query: str, charge: Charge
+    ) -> Leaf:
+        entry = _build_entry(submission.request, query, charge, draft.time_seconds)
+        if draft.state.supports_feature(LogFeature.REPLAY):
+            entry = replace(entry, replay_sha256=self._log.environment.random.randbytes(32).hex())
+        payload = submission.builder.get_payload(query)
+        return (
+            entry.build_file_leaf(payload) if isinstance(payload, PayloadFile) else entry.build_leaf(payload)
+        )
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:

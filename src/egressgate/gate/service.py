@@ -7,18 +7,19 @@ import msgspec
 
 from egressgate import __version__
 from egressgate.api import gate
-from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.commands import GET_CLOCK, GET_TIME, LIST_QUERY_NAMES, READ_COMMAND, TimeReply
 from egressgate.api.gate_files import UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
+from egressgate.api.path_check import CHECK_PATHS
 from egressgate.api.policy_version import (
     LOG_SIZE_HEADER,
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
     RELEASE_PATHS,
     UNCHECKED_HEADER,
+    is_format_3_releaser,
     parse_log_size,
     parse_policy_version,
 )
@@ -56,7 +57,6 @@ from egressgate.gate.delivery import Deliverer
 from egressgate.gate.erasure_delivery import deliver_erasures_forever
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
-from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.gate.pending_stop import get_pending_stop
@@ -74,10 +74,11 @@ from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import log_stops_forever, read_stop_state, stop_releases
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.gate.withdrawals import predict_refusals
+from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
-from egressgate.privacy.noise import SAMPLERS, DrawNoise
+from egressgate.privacy.noise import SAMPLERS, Sampler
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.signedlog.serial_reports import record_serials
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
@@ -102,14 +103,13 @@ class GateService:
         settings: ReplicaSettings,
         environment: Environment,
         peers: PeerNetwork,
-        draw_noise: DrawNoise,
+        sampler: Sampler,
     ) -> None:
         feature_names = [*_BASE_FEATURES, *FORMAT_FEATURES.values()]
         self.log = log = GateReplicaLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
-        self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
-        self._sequencer = Sequencer(log, noise_supply)
-        self._uploads = uploads = TotalsUploads(log)
+        self._sequencer = Sequencer(log, sampler)
+        self._uploads = uploads = TotalsUploads(log, sampler)
         self._late_entry_copier = LateEntryCopier(log)
         self._deliverer = Deliverer(log, self._late_entry_copier.request_copy)
         self._missed_rosters = MissedRosters(log)
@@ -132,9 +132,6 @@ class GateService:
         router.add_endpoint(CONFIRM_COPY, lambda *_: log.confirm_copy(), ("gate",))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, (*site_roles, "accumulator"))
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
-        router.add_endpoint(
-            ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)
-        )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(UPLOAD_TOTALS, lambda message, _: uploads.receive_chunks(message), ("releaser",))
         router.add_endpoint(
@@ -193,7 +190,6 @@ class GateService:
                 functools.partial(submit_held_pauses, self.log, self._bootstrap),
                 functools.partial(log_stops_forever, self.log),
                 self._sequencer.sequence_forever,
-                self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
                 self._deliverer.files.deliver_forever,
                 self._late_entry_copier.copy_forever,
@@ -245,7 +241,6 @@ class GateService:
             "forwarded_requests_total": self._forwarder.forwarded_count,
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
-            "reserved_noise_values": self._noise_supply.reserved_value_count,
             "is_awaiting_recovery": float(self.log.restore_check.needs_recovery),
             "is_paused": float(self._is_paused()),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
@@ -292,6 +287,11 @@ class GateService:
                 f"upgrade needed: a release must have a valid {POLICY_VERSION_HEADER} header. "
                 "Nothing was charged"
             )
+        if self.log.store.state.supports_feature(LogFeature.REPLAY) and is_format_3_releaser(request.headers):
+            raise UpgradeNeededError(
+                f"upgrade needed: the log has format {self.log.store.state.log_format}, which a releaser of "
+                "0.6.0 cannot read. Nothing was charged"
+            )
         return await run_release(
             self.log,
             self._uploads,
@@ -319,4 +319,4 @@ class GateService:
 def create_service(config: GateConfig, environment: Environment, peers: PeerNetwork | None) -> GateService:
     if peers is None:
         raise InputError("a gate replica needs peer_addresses")
-    return GateService(load_settings(config), environment, peers, SAMPLERS[config.noise_sampler].draw_noise)
+    return GateService(load_settings(config), environment, peers, SAMPLERS[config.noise_sampler])

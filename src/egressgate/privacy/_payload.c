@@ -10,6 +10,12 @@ _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "payloads must be in t
 
 #define BLOCK_VALUE_COUNT 256
 
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define MULTIVERSIONED __attribute__((flatten, target_clones("arch=x86-64-v4", "avx2", "default")))
+#else
+#define MULTIVERSIONED
+#endif
+
 static uint64_t load_value(const char *payload, Py_ssize_t index) {
     uint64_t value;
     memcpy(&value, payload + index * sizeof value, sizeof value);
@@ -48,14 +54,15 @@ static PyObject *add_payloads(PyObject *Py_UNUSED(module), PyObject *arguments) 
 }
 
 /* Writes the least exponent at which each value fits, and the values rounded to it, with ties to even. */
-static inline void write_block(const char *values, Py_ssize_t value_count, int integer_bytes, char *output) {
+static inline void write_block(const char *restrict values, Py_ssize_t value_count, int integer_bytes,
+                               char *restrict output) {
     uint64_t max_magnitude = 0, odd_limit = (1 << 8 * integer_bytes) - 1;
     for (Py_ssize_t index = 0; index < value_count; index++) {
         uint64_t value = load_value(values, index), sign_mask = (int64_t)value >> 63;
         max_magnitude = Py_MAX(max_magnitude, (value ^ sign_mask) - sign_mask);
     }
     /* The largest integer is odd, so the tie above it, at `odd_limit` half steps, would round out of range. */
-    int exponent = 0;
+    int exponent = Py_MAX(0, 64 - __builtin_clzll(max_magnitude | 1) - 8 * integer_bytes);
     while (exponent < 64 - 8 * integer_bytes && max_magnitude >= ((odd_limit << exponent) + 1) / 2) exponent++;
     *output++ = exponent;
     for (Py_ssize_t index = 0; index < value_count; index++) {
@@ -65,7 +72,7 @@ static inline void write_block(const char *values, Py_ssize_t value_count, int i
     }
 }
 
-static void write_blocks(const char *values, Py_ssize_t value_count, int integer_bytes, char *output) {
+MULTIVERSIONED static void write_blocks(const char *values, Py_ssize_t value_count, int integer_bytes, char *output) {
     for (Py_ssize_t start = 0; start < value_count; start += BLOCK_VALUE_COUNT) {
         Py_ssize_t count = Py_MIN(BLOCK_VALUE_COUNT, value_count - start);
         /* A constant size lets the compiler inline `memcpy`. */
@@ -91,6 +98,44 @@ static PyObject *round_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) 
     }
     PyBuffer_Release(&values);
     return payload;
+}
+
+/* Adds `totals` to `noise`, and returns whether each is at most `max_total` in magnitude. */
+MULTIVERSIONED static int add_totals(const char *restrict totals, char *restrict noise, Py_ssize_t value_count,
+                                     uint64_t max_total) {
+    uint64_t max_distance = 0;  /* From -max_total. */
+    for (Py_ssize_t index = 0; index < value_count; index++) {
+        uint64_t total = load_value(totals, index), sum = total + load_value(noise, index);
+        max_distance = Py_MAX(max_distance, total + max_total);
+        memcpy(noise + index * sizeof sum, &sum, sizeof sum);
+    }
+    return max_distance <= 2 * max_total;
+}
+
+static PyObject *encode_noised_totals(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer totals, noise, output;
+    int integer_bytes;
+    unsigned long long max_total;
+    if (!PyArg_ParseTuple(arguments, "y*w*w*iK", &totals, &noise, &output, &integer_bytes, &max_total)) return NULL;
+    Py_ssize_t value_count = noise.len / sizeof(int64_t);
+    Py_ssize_t exponent_count = integer_bytes == 8 ? 0 : (value_count + BLOCK_VALUE_COUNT - 1) / BLOCK_VALUE_COUNT;
+    PyObject *result = NULL;
+    if ((integer_bytes != 1 && integer_bytes != 2 && integer_bytes != 8) || totals.len != noise.len ||
+        output.len != exponent_count + value_count * integer_bytes) {
+        PyErr_Format(PyExc_ValueError, "totals of %zd bytes and an output of %zd do not fit %zd integers of %d bytes",
+                     totals.len, output.len, value_count, integer_bytes);
+    } else {
+        PyThreadState *thread_state = PyEval_SaveThread();
+        int is_in_range = add_totals(totals.buf, noise.buf, value_count, max_total);
+        if (is_in_range && integer_bytes == 8) memcpy(output.buf, noise.buf, output.len);
+        else if (is_in_range) write_blocks(noise.buf, value_count, integer_bytes, output.buf);
+        PyEval_RestoreThread(thread_state);
+        result = PyBool_FromLong(is_in_range);
+    }
+    PyBuffer_Release(&totals);
+    PyBuffer_Release(&noise);
+    PyBuffer_Release(&output);
+    return result;
 }
 
 static PyObject *expand_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -122,6 +167,7 @@ static PyMethodDef module_functions[] = {
     {"scale_values", scale_values, METH_VARARGS, NULL},
     {"add_payloads", add_payloads, METH_VARARGS, NULL},
     {"round_blocks", round_blocks, METH_VARARGS, NULL},
+    {"encode_noised_totals", encode_noised_totals, METH_VARARGS, NULL},
     {"expand_blocks", expand_blocks, METH_VARARGS, NULL},
     {0},
 };

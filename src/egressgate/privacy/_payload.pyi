@@ -7,5 +7,18 @@ def add_payloads(first: bytes, second: bytes, /) -> bytes:
 def round_blocks(grid_values: memoryview, integer_size_bytes: int, /) -> bytes:
     """Return the int8 or int16 payload for the int64 `grid_values`, without the GIL."""
 
+def encode_noised_totals(
+    totals: bytes | memoryview,
+    noise: memoryview,
+    output: memoryview,
+    integer_size_bytes: int,
+    max_total: int,
+    /,
+) -> bool:
+    """Add `totals` to `noise`, and write the payload of the sums to `output`, without the GIL.
+
+    Return False, and write no output, if a total's magnitude exceeds `max_total`.
+    """
+
 def expand_blocks(payload: bytes | memoryview, value_count: int, integer_size_bytes: int, /) -> bytes:
     """Return the first grid values of an int8 or int16 payload as int64. Too few raise ValueError."""

@@ -11,6 +11,7 @@
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "proposals must be in the native byte order");
 
+#define SEED_SIZE_BYTES 32
 #define PROPOSAL_SIZE_BYTES 12
 #define GEOMETRIC_BIT_COUNT 24
 #define MAX_OFFSET_BIT_COUNT 50
@@ -28,6 +29,8 @@ typedef struct {
 
 enum { ACCEPTED = 1, UNDECIDED = 2 };
 
+static const uint32_t POWER_COEFFICIENTS[] = {1016701, 9888282, 59375904, 257890191, 744256774, 1073741764};
+
 static uint32_t multiply_high(uint32_t first, uint32_t second) { return (uint64_t)first * second >> 32; }
 
 /* Unlike __builtin_ctz, this is vectorized on every processor. */
@@ -42,11 +45,10 @@ static uint32_t count_trailing_zeros(uint32_t bits) {
 
 /* Returns 2^(30 - fraction / 2^32), with an error below 2^7. */
 static uint32_t estimate_power(uint32_t fraction) {
-    uint32_t value = 9888282 - multiply_high(1016701, fraction);
-    value = 59375904 - multiply_high(value, fraction);
-    value = 257890191 - multiply_high(value, fraction);
-    value = 744256774 - multiply_high(value, fraction);
-    return 1073741764 - multiply_high(value, fraction);
+    uint32_t value = POWER_COEFFICIENTS[0];
+    for (size_t index = 1; index < Py_ARRAY_LENGTH(POWER_COEFFICIENTS); index++)
+        value = POWER_COEFFICIENTS[index] - multiply_high(value, fraction);
+    return value;
 }
 
 /* Returns 2^29 times the acceptance probability, with an error below 2^8. `blocks_q27` is the magnitude in
@@ -99,6 +101,13 @@ static size_t decide_proposals(Parameters parameters, const char *proposals, siz
     return decided_count;
 }
 
+static int check_parameters(Parameters parameters) {
+    if (parameters.offset_bit_count <= MAX_OFFSET_BIT_COUNT) return 1;
+    PyErr_Format(PyExc_ValueError, "offset_bit_count must be at most %d, not %u", MAX_OFFSET_BIT_COUNT,
+                 parameters.offset_bit_count);
+    return 0;
+}
+
 static PyObject *select_samples(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_buffer proposals, output;
     Parameters parameters;
@@ -106,10 +115,7 @@ static PyObject *select_samples(PyObject *Py_UNUSED(module), PyObject *arguments
                           &parameters.scale, &parameters.bias))
         return NULL;
     PyObject *result = NULL;
-    if (parameters.offset_bit_count > MAX_OFFSET_BIT_COUNT) {
-        PyErr_Format(PyExc_ValueError, "offset_bit_count must be at most %d, not %u", MAX_OFFSET_BIT_COUNT,
-                     parameters.offset_bit_count);
-    } else {
+    if (check_parameters(parameters)) {
         size_t sample_count;
         PyThreadState *thread_state = PyEval_SaveThread();
         size_t decided_count = decide_proposals(parameters, proposals.buf, proposals.len / PROPOSAL_SIZE_BYTES,
@@ -122,8 +128,40 @@ static PyObject *select_samples(PyObject *Py_UNUSED(module), PyObject *arguments
     return result;
 }
 
+#if defined(__x86_64__) && (__GNUC__ >= 11 || __clang_major__ >= 19)
+#include "_sampler_vaes.h"
+#else
+#define has_vaes_kernel() 0
+#define decide_keystream(...) 0
+#endif
+
+static PyObject *select_keystream_samples(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *seed;
+    Py_ssize_t seed_size_bytes;
+    unsigned int noise_block_index, start;
+    Py_buffer output;
+    Parameters parameters;
+    if (!PyArg_ParseTuple(arguments, "y#IIw*III", &seed, &seed_size_bytes, &noise_block_index, &start, &output,
+                          &parameters.offset_bit_count, &parameters.scale, &parameters.bias))
+        return NULL;
+    PyObject *result = NULL;
+    if (seed_size_bytes != SEED_SIZE_BYTES || !has_vaes_kernel()) {
+        PyErr_Format(PyExc_ValueError, "this function needs VAES and a seed of %d bytes", SEED_SIZE_BYTES);
+    } else if (check_parameters(parameters)) {
+        size_t sample_count = 0;
+        PyThreadState *thread_state = PyEval_SaveThread();
+        size_t end = decide_keystream(parameters, seed, noise_block_index, start, output.buf,
+                                      output.len / sizeof(int64_t), &sample_count);
+        PyEval_RestoreThread(thread_state);
+        result = Py_BuildValue("nn", (Py_ssize_t)end, (Py_ssize_t)sample_count);
+    }
+    PyBuffer_Release(&output);
+    return result;
+}
+
 static PyMethodDef module_functions[] = {
     {"select_samples", select_samples, METH_VARARGS, NULL},
+    {"select_keystream_samples", select_keystream_samples, METH_VARARGS, NULL},
     {0},
 };
 
@@ -134,4 +172,9 @@ static PyModuleDef module_definition = {
     .m_methods = module_functions,
 };
 
-PyMODINIT_FUNC PyInit__sampler(void) { return PyModule_Create(&module_definition); }
+PyMODINIT_FUNC PyInit__sampler(void) {
+    PyObject *module = PyModule_Create(&module_definition);
+    if (module != NULL && PyModule_AddObjectRef(module, "HAS_VAES_KERNEL", has_vaes_kernel() ? Py_True : Py_False) < 0)
+        Py_CLEAR(module);
+    return module;
+}

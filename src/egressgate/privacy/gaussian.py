@@ -1,4 +1,6 @@
-"""The native sampler: an exact discrete Gaussian, by rejection from a geometric staircase.
+"""The seeded sampler: an exact discrete Gaussian, by rejection from a geometric staircase.
+
+A noise block is a function of a secret seed, sigma and its index, which docs/protocol.md specifies.
 
 A proposal has a sign, a block index k with probability 2^-(k + 1), and a uniform offset in that block. Its
 value x is accepted with probability 2^k exp(-x^2 / (2 sigma^2) - log_bound), so 2^k cancels.
@@ -7,6 +9,7 @@ million undecided. journal/native-sampler.md has the proof.
 """
 
 import os
+import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import ROUND_CEILING, ROUND_FLOOR, Context
@@ -15,12 +18,15 @@ from functools import lru_cache
 from math import ceil, isqrt
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher
-from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
+from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext
+from cryptography.hazmat.primitives.ciphers.algorithms import AES256
+from cryptography.hazmat.primitives.ciphers.modes import CTR
 from numpy.typing import NDArray
 
-from egressgate.privacy._sampler import select_samples
+from egressgate.privacy._sampler import HAS_VAES_KERNEL, select_keystream_samples, select_samples
 
+SEED_SIZE_BYTES = 32
+NOISE_BLOCK_VALUE_COUNT = 65_536
 MAX_SIGMA = 2**50
 MAX_SIGMA_MULTIPLE = 4096  # The mass beyond it is below exp(-8,000,000), and a sample stays below 2^62.
 PROPOSAL_SIZE_BYTES = 12
@@ -30,6 +36,7 @@ UNIFORM_SHIFT, UNIFORM_BIT_COUNT = 52, 20
 GEOMETRIC_SHIFT, GEOMETRIC_BIT_COUNT = 72, 24
 
 _MAX_BATCH_PROPOSAL_COUNT = 16_384
+_COUNTER_BLOCK = struct.Struct(">IIQ")  # The noise block's index, the stream's index, and the counter.
 _LN_2_UPPER_BOUND = Fraction(694, 1000)
 _LOG2_E = 1 / Fraction(Context(prec=30).ln(2))  # Only for the fast path's estimate.
 
@@ -57,53 +64,62 @@ def build_distribution(sigma: int) -> ProposalDistribution:
     return ProposalDistribution(sigma, offset_bit_count, log_bound, scale, bias)
 
 
-def fill_gaussian(output: NDArray[np.int64], sigma: int) -> None:
-    """Overwrite `output` with independent samples. Raises OSError if the system's random source fails.
+def generate_seed() -> bytes:
+    """Raises OSError if the system's random source fails. Threads and forked processes share no state."""
+    seed = os.urandom(SEED_SIZE_BYTES)
+    if seed[:16] == seed[16:]:
+        raise OSError("the system's random source is not uniform: it repeated 16 bytes")
+    return seed
 
-    Each call has its own ChaCha20 key from the kernel, so threads and forked processes share nothing.
-    """
+
+def fill_noise_block(seed: bytes, sigma: int, noise_block_index: int, output: NDArray[np.int64]) -> None:
+    """Overwrite `output` with the first samples of a noise block."""
     if output.dtype != np.int64:
         raise ValueError(f"an output of type {output.dtype} is not an int64 array")
-    distribution, key = build_distribution(sigma), os.urandom(32)
-    if key[:16] == key[16:]:
-        raise OSError("the system's random source is not uniform: it repeated 16 bytes")
-    keystream = Cipher(ChaCha20(key, nonce=bytes(16)), mode=None).encryptor()
-    zeros = bytes(min(2 * len(output), _MAX_BATCH_PROPOSAL_COUNT) * PROPOSAL_SIZE_BYTES)
-    proposals = memoryview(bytearray(zeros))
-
-    def draw_word() -> int:
-        return int.from_bytes(keystream.update(bytes(8)))
-
+    distribution, index = build_distribution(sigma), 0
+    parameters = distribution.offset_bit_count, distribution.scale, distribution.bias
+    select = select_keystream_samples if HAS_VAES_KERNEL else _select_with_library_cipher
     while len(output):
-        keystream.update_into(zeros, proposals)
-        output = output[write_samples(distribution, proposals, output, draw_word) :]
+        index, sample_count = select(seed, noise_block_index, index, output, *parameters)
+        if len(output := output[sample_count:]):
+            if (sample := _decide_exactly(distribution, seed, noise_block_index, index)) is not None:
+                output[0], output = sample, output[1:]
+            index += 1
+
+
+def _open_stream(seed: bytes, noise_block_index: int, stream_index: int, offset: int = 0) -> CipherContext:
+    counter, skipped_size_bytes = divmod(offset, _COUNTER_BLOCK.size)
+    stream = Cipher(
+        AES256(seed), CTR(_COUNTER_BLOCK.pack(noise_block_index, stream_index, counter))
+    ).encryptor()
+    stream.update(bytes(skipped_size_bytes))
+    return stream
+
+
+def _select_with_library_cipher(
+    seed: bytes, noise_block_index: int, start: int, output: NDArray[np.int64], *parameters: int
+) -> tuple[int, int]:
+    """`select_keystream_samples` for any processor."""
+    stream = _open_stream(seed, noise_block_index, 0, start * PROPOSAL_SIZE_BYTES)
+    batch_count = min(2 * len(output), _MAX_BATCH_PROPOSAL_COUNT)
+    zeros = bytes(batch_count * PROPOSAL_SIZE_BYTES)
+    proposals, decided_count, sample_count = memoryview(bytearray(zeros)), batch_count, 0
+    while decided_count == batch_count and sample_count < len(output):
+        stream.update_into(zeros, proposals)
+        decided_count, accepted_count = select_samples(proposals, output[sample_count:], *parameters)
+        start, sample_count = start + decided_count, sample_count + accepted_count
     proposals[:] = zeros
+    return start, sample_count
 
 
-def write_samples(
-    distribution: ProposalDistribution, proposals: memoryview, output: NDArray[np.int64], draw_word: DrawWord
-) -> int:
-    """Write the accepted values of `proposals`, in order, until `output` is full. Return their count."""
-    sample_count = 0
-    while True:
-        decided_count, accepted_count = select_samples(
-            proposals,
-            output[sample_count:],
-            distribution.offset_bit_count,
-            distribution.scale,
-            distribution.bias,
-        )
-        proposals, sample_count = (
-            proposals[decided_count * PROPOSAL_SIZE_BYTES :],
-            sample_count + accepted_count,
-        )
-        if not proposals or sample_count == len(output):
-            return sample_count
-        undecided, proposals = proposals[:PROPOSAL_SIZE_BYTES], proposals[PROPOSAL_SIZE_BYTES:]
-        sample = decide_proposal(distribution, int.from_bytes(undecided, "little"), draw_word)
-        if sample is not None:
-            output[sample_count] = sample
-            sample_count += 1
+def _decide_exactly(
+    distribution: ProposalDistribution, seed: bytes, noise_block_index: int, index: int
+) -> int | None:
+    """Each proposal has its own stream of further bits, so no result depends on which are undecided."""
+    proposals = _open_stream(seed, noise_block_index, 0, index * PROPOSAL_SIZE_BYTES)
+    proposal = int.from_bytes(proposals.update(bytes(PROPOSAL_SIZE_BYTES)), "little")
+    extension = _open_stream(seed, noise_block_index, index + 1)
+    return decide_proposal(distribution, proposal, lambda: int.from_bytes(extension.update(bytes(8))))
 
 
 def decide_proposal(distribution: ProposalDistribution, proposal: int, draw_word: DrawWord) -> int | None:

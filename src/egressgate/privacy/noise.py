@@ -1,15 +1,12 @@
-"""Exact discrete Gaussian noise, from OpenDP or from the native sampler in `gaussian`.
+"""Adds exact discrete Gaussian noise to totals, block by block, and encodes the sums.
 
-Both draw from a cryptographic generator that cannot be seeded and does not repeat after a fork, and both
-release the GIL. Neither receives the totals: noise is drawn first, and then added in integers. Importing
-OpenDP also imports numpy, so only processes that draw noise should import this module.
+The noise comes from the seeded sampler in `gaussian`, or from OpenDP. Both release the GIL, and neither
+receives the totals: a block's noise is drawn first, and then added in integers. Importing OpenDP also imports
+numpy, so only processes that draw noise should import this module.
 """
 
-import os
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from functools import lru_cache
+import functools
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,100 +14,102 @@ from opendp import domains, measurements, metrics
 from opendp.mod import enable_features
 
 from egressgate.errors import InputError
+from egressgate.privacy._payload import encode_noised_totals
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
-from egressgate.privacy.block_encoding import encode_blocks
 from egressgate.privacy.buffers import allocate_buffer
-from egressgate.privacy.encodings import Encoding
-from egressgate.privacy.gaussian import fill_gaussian
+from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding, compute_payload_size
+from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT, fill_noise_block, generate_seed
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 Noise = NDArray[np.int64]
-NoiseShape = tuple[int, int]  # The value count and the grid sigma of one payload.
-DrawNoise = Callable[[Sequence[NoiseShape]], list[Noise]]
+# Overwrites an array with the noise of the block that has the given index. Threads may share it.
+NoiseSource = Callable[[int, Noise], None]
+# Gets the value count and the grid sigma of one payload, and returns a source that no other call returns.
+Sampler = Callable[[int, int], NoiseSource]
 
 MAX_GRID_SIGMA = compute_grid_sigma(1)
-MAX_NARROW_VALUE_COUNT = 16_384  # OpenDP draws this many in about 0.3 CPU seconds.
-_PAYLOAD_DTYPE = np.dtype("<i8")
+MAX_NARROW_VALUE_COUNT = 256  # OpenDP draws this many in about 5 ms.
+TOTALS_BLOCK_SIZE_BYTES = NOISE_BLOCK_VALUE_COUNT * VALUE_SIZE_BYTES
 
 enable_features("contrib")  # OpenDP keeps make_gaussian behind this flag.
 
 
-@dataclass(frozen=True, slots=True)
-class Sampler:
-    fill_array: Callable[[Noise, int], None]
-    min_thread_value_count: int  # Fewer values do not repay the start of a thread.
+class NoisedPayload:
+    """One draw of noise, and the payload that it makes of one query's totals. It keeps no totals.
 
-    def draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
-        """Return independent noise for each shape, in the same order. A wide draw uses every core."""
-        indexes_by_sigma: dict[int, list[int]] = {}
-        for index, (_, sigma) in enumerate(shapes):
-            if not 1 <= sigma <= MAX_GRID_SIGMA:
-                raise InputError(f"grid sigma must be between 1 and {MAX_GRID_SIGMA}, not {sigma}")
-            indexes_by_sigma.setdefault(sigma, []).append(index)
+    Threads may add different blocks at once, in any order. After an error, the payload never completes.
+    """
 
-        # Values are independent, so shapes with equal sigma are slices of one array.
-        arrays: dict[int, Noise] = {}
-        slices: dict[int, Noise] = {}
-        for sigma, indexes in indexes_by_sigma.items():
-            size_bytes = VALUE_SIZE_BYTES * sum(shapes[index][0] for index in indexes)
-            arrays[sigma] = remainder = np.frombuffer(allocate_buffer(size_bytes), np.int64)
-            for index in indexes:
-                slices[index], remainder = remainder[: shapes[index][0]], remainder[shapes[index][0] :]
-        self._fill_arrays(arrays)
-        return [slices[index] for index in range(len(shapes))]
+    def __init__(self, sampler: Sampler, value_count: int, grid_sigma: int, encoding: Encoding) -> None:
+        if not 1 <= grid_sigma <= MAX_GRID_SIGMA:
+            raise InputError(f"grid sigma must be between 1 and {MAX_GRID_SIGMA}, not {grid_sigma}")
+        self._value_count = value_count
+        self._encoding: Encoding = encoding
+        self._content = allocate_buffer(compute_payload_size(value_count, encoding))
+        self._block_count = -(-value_count // NOISE_BLOCK_VALUE_COUNT)
+        # A block leaves this map before it meets any totals, so no block of noise is used twice.
+        self._sources = dict.fromkeys(range(self._block_count), sampler(value_count, grid_sigma))
+        self._finished_indexes: set[int] = set()
 
-    def _fill_arrays(self, arrays: dict[int, Noise]) -> None:
-        value_count = sum(map(len, arrays.values()))
-        thread_count = min(value_count // self.min_thread_value_count, len(os.sched_getaffinity(0)))
-        if thread_count <= 1:
-            for sigma, array in arrays.items():
-                self.fill_array(array, sigma)
-            return
-        chunk_length = -(-value_count // thread_count)
-        with ThreadPoolExecutor(thread_count, "noise") as executor:
-            futures = [
-                executor.submit(self.fill_array, array[start : start + chunk_length], sigma)
-                for sigma, array in arrays.items()
-                for start in range(0, len(array), chunk_length)
-            ]
-        for future in futures:
-            future.result()
+    @property
+    def is_complete(self) -> bool:
+        return len(self._finished_indexes) == self._block_count
 
+    def add_block(self, index: int, totals: bytes | memoryview) -> None:
+        """Add the noise of block `index` to its exact `totals`. A second call for an index raises."""
+        if (source := self._sources.pop(index, None)) is None:
+            raise ValueError(f"the payload has no unused noise block {index}")
+        start = index * NOISE_BLOCK_VALUE_COUNT
+        end = min(start + NOISE_BLOCK_VALUE_COUNT, self._value_count)
+        if len(totals) != (end - start) * VALUE_SIZE_BYTES:
+            raise InputError(f"totals of {len(totals)} bytes are not {end - start} int64 values")
+        source(index, noise := np.empty(end - start, np.int64))
+        encoding = self._encoding
+        output = self._content[compute_payload_size(start, encoding) : compute_payload_size(end, encoding)]
+        # The sums overwrite the noise, which would reveal the totals.
+        if not encode_noised_totals(
+            totals, noise.data, output, INTEGER_SIZES_BYTES[encoding], MAX_GRID_TOTAL
+        ):
+            raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
+        self._finished_indexes.add(index)
 
-@dataclass(frozen=True, slots=True)
-class AutomaticSampler:
-    """Chooses by each payload's own size, so that no other query of a request changes its sampler."""
-
-    narrow: Sampler
-    wide: Sampler
-
-    def draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
-        narrow = iter(
-            self.narrow.draw_noise([shape for shape in shapes if shape[0] <= MAX_NARROW_VALUE_COUNT])
-        )
-        wide = iter(self.wide.draw_noise([shape for shape in shapes if shape[0] > MAX_NARROW_VALUE_COUNT]))
-        return [next(narrow if value_count <= MAX_NARROW_VALUE_COUNT else wide) for value_count, _ in shapes]
+    def get_content(self) -> memoryview:
+        if not self.is_complete:
+            raise ValueError(f"only {len(self._finished_indexes)} of {self._block_count} blocks have noise")
+        return self._content.toreadonly()
 
 
-def add_noise(totals: bytes, noise: Noise, encoding: Encoding = "int64") -> bytes:
-    """Return the payload for the exact `totals`. The sum overwrites `noise`, which would reveal them."""
-    if len(totals) != len(noise) * VALUE_SIZE_BYTES:
-        raise InputError(f"totals of {len(totals)} bytes are not {len(noise)} int64 values")
-    values = np.frombuffer(totals, _PAYLOAD_DTYPE)
-    if values.min() < -MAX_GRID_TOTAL or values.max() > MAX_GRID_TOTAL:
-        raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
-    noise += values
-    noise.flags.writeable = False  # A second use of this draw raises.
-    if encoding != "int64":
-        return encode_blocks(noise, encoding)
-    return noise.astype(_PAYLOAD_DTYPE, copy=False).tobytes()
+def add_noise(sampler: Sampler, totals: bytes, grid_sigma: int, encoding: Encoding = "int64") -> bytes:
+    """Return the payload for all the exact `totals` of one query."""
+    value_count, remainder = divmod(len(totals), VALUE_SIZE_BYTES)
+    if remainder or not value_count:
+        raise InputError(f"totals of {len(totals)} bytes are not a sequence of int64 values")
+    payload, view = NoisedPayload(sampler, value_count, grid_sigma, encoding), memoryview(totals)
+    for index, offset in enumerate(range(0, len(view), TOTALS_BLOCK_SIZE_BYTES)):
+        payload.add_block(index, view[offset : offset + TOTALS_BLOCK_SIZE_BYTES])
+    return bytes(payload.get_content())
 
 
-def _fill_with_opendp(output: Noise, sigma: int) -> None:
-    output[:] = _build_measurement(sigma)(np.zeros_like(output))
+def create_seeded_source(_value_count: int, grid_sigma: int) -> NoiseSource:
+    return functools.partial(fill_noise_block, generate_seed(), grid_sigma)
 
 
-@lru_cache(maxsize=1024)
+def create_opendp_source(_value_count: int, grid_sigma: int) -> NoiseSource:
+    """OpenDP's generator cannot be seeded, and does not repeat after a fork."""
+
+    def fill_block(_index: int, output: Noise) -> None:
+        output[:] = _build_measurement(grid_sigma)(np.zeros_like(output))
+
+    return fill_block
+
+
+def create_automatic_source(value_count: int, grid_sigma: int) -> NoiseSource:
+    """Choose by the payload's own size, so that no other query of a request changes its sampler."""
+    is_narrow = value_count <= MAX_NARROW_VALUE_COUNT
+    return (create_opendp_source if is_narrow else create_seeded_source)(value_count, grid_sigma)
+
+
+@functools.lru_cache(maxsize=1024)
 def _build_measurement(sigma: int) -> Callable[[Noise], list[int]]:
     """Measurements are immutable, so threads may share them."""
     input_domain = domains.vector_domain(domains.atom_domain(T="i64"))
@@ -120,10 +119,8 @@ def _build_measurement(sigma: int) -> Callable[[Noise], list[int]]:
     return measurement
 
 
-_OPENDP_SAMPLER = Sampler(_fill_with_opendp, min_thread_value_count=1024)
-_NATIVE_SAMPLER = Sampler(fill_gaussian, min_thread_value_count=2**20)
-SAMPLERS: dict[str, Sampler | AutomaticSampler] = {
-    "auto": AutomaticSampler(_OPENDP_SAMPLER, _NATIVE_SAMPLER),
-    "opendp": _OPENDP_SAMPLER,
-    "native": _NATIVE_SAMPLER,
+SAMPLERS: dict[str, Sampler] = {
+    "auto": create_automatic_source,
+    "opendp": create_opendp_source,
+    "native": create_seeded_source,
 }

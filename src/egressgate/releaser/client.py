@@ -12,7 +12,6 @@ from typing import Literal, Self
 
 import msgspec
 
-from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
 from egressgate.api.commands import GET_CLOCK
 from egressgate.api.gate import (
     FIND_RELEASED,
@@ -26,6 +25,7 @@ from egressgate.api.gate import (
     WindowRequest,
 )
 from egressgate.api.log import Empty, RosterView
+from egressgate.api.path_check import CHECK_PATHS
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
 from egressgate.api.recovery import READ_PENDING_RESTORE, RESTORED_REASON
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
@@ -39,7 +39,7 @@ from egressgate.errors import (
     RefusedError,
     UnavailableError,
 )
-from egressgate.ledger.cadence import is_due, list_due_names
+from egressgate.ledger.cadence import list_due_names
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.erasure import ERASED_REASON
@@ -80,7 +80,6 @@ from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
-_ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 _MAX_PLAN_ATTEMPT_COUNT = 3
 _MIN_POLL_INTERVAL_SECONDS = 0.05
 
@@ -239,28 +238,9 @@ class ReleaseClient:
         *,
         query_names: Collection[str] = (),
         min_value_count: int = 0,
-        timeout_seconds: float = _ANNOUNCEMENT_TIMEOUT_SECONDS,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        """Let the gate draw the noise for totals that will follow within 120 s.
-
-        Nothing is sent for fewer than `min_value_count` values. A failure, or a gate without the endpoint,
-        only leaves the draw to the release, and raises nothing.
-        """
-        query_names = tuple(query_names)
-        _check_window(window)
-        queries = [
-            each
-            for each in decode_plan(encoded_plan).queries
-            if is_due(each.cadence, window) and (not query_names or each.name in query_names)
-        ]
-        if sum(query.size for query in queries) >= max(1, min_value_count):
-            announcement = Announcement(
-                window=window,
-                plan_sha256=compute_digest(encoded_plan),
-                queries=[each.name for each in queries],
-            )
-            with contextlib.suppress(EgressGateError):
-                await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
+        """Do nothing. It remains for programs of 0.6.0, whose gate drew noise before the totals arrived."""
 
     async def request_path_check(self, timeout_seconds: float, *, confirms_roster: bool = True) -> None:
         """Let the gate open and check its connections to the vendor. A failure raises nothing.
@@ -375,10 +355,6 @@ class ReleaseClient:
                 ledger = await self.fetch_ledger(deadline - loop.time())
                 if self._read_options.unit_register:  # The owner may pause, remove a unit and resume.
                     policy_scope = pin_policy(ledger)
-            announcement_timeout_seconds = min((deadline - loop.time()) / 2, _ANNOUNCEMENT_TIMEOUT_SECONDS)
-            await self.announce_release(
-                encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
-            )
             remaining_seconds = deadline - loop.time()
             totals = await calls.close_if_cancelled(
                 compute_totals_in_thread(

@@ -26,14 +26,6 @@ class Draft(Generic[State]):
         """The time for a new entry. Without agreement, log time does not advance."""
         return max(self.state.time, self.agreed_time_seconds or 0)
 
-    def truncate_leaves(self, count: int) -> None:
-        """Keep only the first `count` leaves."""
-        kept = list(zip(self.leaves[:count], self.attempt_ids, strict=False))
-        self.state = self.base_state.copy_state()
-        self.leaves, self.attempt_ids, self.hashes, self.indexes = [], [], [], {}
-        for leaf, attempt_id in kept:
-            self.add_leaves([leaf], attempt_id)
-
     def add_entry(self, entry: Entry, payload: bytes = b"") -> int:
         """Add `entry` and return its index, or raise the ledger's `VerificationError` and add nothing."""
         self.add_leaves([entry.build_leaf(payload)])

@@ -20,12 +20,13 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-import numpy as np
 import typer.main
 
 from egressgate.cli import main
 from egressgate.errors import UnavailableError
-from egressgate.privacy.noise import Sampler
+from egressgate.gate import service as gate_service
+from egressgate.privacy.gaussian import SEED_SIZE_BYTES, fill_noise_block
+from egressgate.privacy.noise import NoiseSource
 from egressgate.transport import config, http_client
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import TlsConfig
@@ -117,7 +118,7 @@ class CommandRunner:
                 "ReloadableContext",
                 lambda _: SimpleNamespace(reload_files=lambda: None, set_added_authority=lambda *_: None),
             ),
-            (Sampler, "draw_noise", lambda _, shapes: self._draw_noise(shapes)),
+            (gate_service, "SAMPLERS", {"auto": self._create_noise_source}),
             (main, "import_frozen_module", importlib.import_module),
             (config, "parse_toml", _parse_cached_toml),
             (typer.main, "get_command", _get_cached_command),
@@ -171,9 +172,8 @@ class CommandRunner:
     def advance_time(self, seconds: float) -> None:
         self.run_coroutine(asyncio.sleep(seconds))
 
-    def _draw_noise(self, shapes) -> list[np.ndarray]:
-        draw = self._random.gauss
-        return [np.array([round(draw(0, sigma)) for _ in range(count)], np.int64) for count, sigma in shapes]
+    def _create_noise_source(self, _value_count: int, sigma: int) -> NoiseSource:
+        return functools.partial(fill_noise_block, self._random.randbytes(SEED_SIZE_BYTES), sigma)
 
 
 def _refuse_connection(*_: object) -> None:

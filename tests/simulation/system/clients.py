@@ -15,14 +15,12 @@ from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api import gate
-from egressgate.api.announcement import ANNOUNCE, Announcement
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.stop import STOP
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
-from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -86,7 +84,6 @@ class SiteClients:
         self._owner_http = world.create_client(f"{site.name}-owner", PeerIdentity("owner", "owner"))
         self.owner = GroupClient(self._owner_http, site.urls)
         releaser_http = world.create_client(f"{site.name}-releaser", PeerIdentity("releaser", "releaser"))
-        self._announcer = GroupClient(releaser_http, site.urls)  # `ReleaseClient` announces wide plans only.
         self._releaser = ReleaseClient(
             ReleaserConfig(site=site.name, gate_urls=site.urls, tls=UNUSED_TLS, trust_file=UNUSED_PATH),
             http=releaser_http,
@@ -129,24 +126,12 @@ class SiteClients:
     async def release_random_window(self) -> None:
         window = self.get_today() - datetime.timedelta(days=self._random.choice((0, 0, 1, 2, 9, 20)))
         queries = self._random.choice((["tasks", "update"], ["tasks", "update"], ["tasks"], ["update"]))
-        if self._random.random() < 0.5:
-            await self._announce_window(window)
         try:
             await self.release_window(window, queries, self._random.choice(TIMEOUTS_SECONDS))
         except InputError as error:
             # The simulated time skips whole days, and a gate may still be finishing a round from before.
             if "is in the future" not in str(error):
                 raise
-
-    async def _announce_window(self, window: datetime.date) -> None:
-        """Announce every query. The release that follows may omit one, or arrive during the draw."""
-        announcement = Announcement(
-            window=window, plan_sha256=compute_digest(PLAN), queries=["tasks", "update"]
-        )
-        with contextlib.suppress(UnavailableError):
-            await self._announcer.call(ANNOUNCE, announcement, 0.5)
-            self._history.counts["announcements"] += 1
-        await asyncio.sleep(self._random.choice((0, 0, 0.002, 0.5)))
 
     async def fetch_ledger(self, timeout_seconds: float) -> SiteLedger:
         return (await self.owner.call(gate.GET_POLICY, Empty(), timeout_seconds)).ledger

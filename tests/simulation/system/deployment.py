@@ -2,10 +2,9 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from egressgate.api.log import Bootstrap
@@ -15,7 +14,8 @@ from egressgate.ledger.chain import Trust, verify_chain
 from egressgate.ledger.commands import ActivateFormat, ApprovePlan, SetBudget, build_opening_commands
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, Witness
 from egressgate.modellog.service import ModelLogService
-from egressgate.privacy.noise import Noise, NoiseShape
+from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT
+from egressgate.privacy.noise import Noise, NoiseSource
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import KeyType
@@ -152,7 +152,7 @@ class Deployment:
         self.submitted_totals: defaultdict[tuple[str, str], list[bytes]] = defaultdict(
             list
         )  # By window and query.
-        create_gate = functools.partial(GateService, draw_noise=self._draw_noise)
+        create_gate = functools.partial(GateService, sampler=self._create_noise_source)
         self.sites = [
             LogGroup(world, f"site-{slot}", replica_count, slot, create_gate, witnesses, log_format)
             for slot in range(site_count)
@@ -183,8 +183,13 @@ class Deployment:
             FaultDomain(self.witness_hosts, 1, weight=2),
         ]
 
-    def _draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
-        return [np.array(self._draw_unique_values(*shape), np.int64) for shape in shapes]
+    def _create_noise_source(self, value_count: int, sigma: int) -> NoiseSource:
+        values = self._draw_unique_values(value_count, sigma)
+
+        def fill_block(index: int, output: Noise) -> None:
+            output[:] = values[index * NOISE_BLOCK_VALUE_COUNT :][: len(output)]
+
+        return fill_block
 
     def _draw_unique_values(self, value_count: int, sigma: int) -> tuple[int, ...]:
         """Draw from the seed. No two draws are equal, so a payload and its totals identify their draw."""

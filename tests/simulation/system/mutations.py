@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from egressgate.aggregator import version_attempt
 from egressgate.errors import EgressGateError
-from egressgate.gate import commands, noise_supply, pending_stop, release, sequencer
+from egressgate.gate import commands, payload_builder, pending_stop, release
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
 from egressgate.node.waiting import open_task_scope
-from egressgate.privacy.noise import Noise
+from egressgate.privacy.noise import NoiseSource, Sampler, add_noise
 from egressgate.signedlog import shard_requests
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
@@ -32,8 +32,13 @@ def find_no_earlier_release(log, request, queries):
     return {} if queries is request.totals else _find_releases(log, request, queries)
 
 
-def copy_reserved_draw(reservation: noise_supply._Reservation, query: str, _charge: object) -> Noise | None:
-    return reservation.draws[query][1].copy() if query in reservation.draws else None
+@functools.lru_cache(maxsize=16)
+def create_shared_source(sampler: Sampler, value_count: int, sigma: int) -> NoiseSource:
+    return sampler(value_count, sigma)
+
+
+def add_repeated_noise(sampler: Sampler, *arguments):
+    return add_noise(functools.partial(create_shared_source, sampler), *arguments)
 
 
 async def end_stop_at_any_command(log, _note):
@@ -90,8 +95,8 @@ MUTATIONS.add_mutation(
     (commands, "get_pending_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
-MUTATIONS.add_mutation("noise-not-added", (sequencer, "add_noise", lambda totals, *_: totals))
-MUTATIONS.add_mutation("draw-used-twice", (noise_supply._Reservation, "take_draw", copy_reserved_draw))
+MUTATIONS.add_mutation("noise-not-added", (payload_builder, "add_noise", lambda _, totals, *__: totals))
+MUTATIONS.add_mutation("draw-used-twice", (payload_builder, "add_noise", add_repeated_noise))
 MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(
     "signing-version-before-commit",

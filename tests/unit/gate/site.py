@@ -14,7 +14,7 @@ from egressgate.api.log import Bootstrap, Empty
 from egressgate.gate.service import GateService
 from egressgate.ledger.commands import Action, ActivateFormat
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.privacy.noise import SAMPLERS, DrawNoise
+from egressgate.privacy.noise import SAMPLERS, Sampler
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
@@ -73,7 +73,7 @@ class SimulatedSite:
         ]
         self.witnesses = [self.create_witness(key) for key in keys.witness_keys]
         self.retired_keys: list[SigningKey] = []  # By member ID. They are still in each `key_directory`.
-        self.draw_noise: DrawNoise = SAMPLERS["opendp"].draw_noise
+        self.sampler: Sampler = SAMPLERS["auto"]
         self.sent_paths: list[str] = []
         self.world.network.request_observers.append(self._observe_request)
 
@@ -103,7 +103,7 @@ class SimulatedSite:
             ]
 
         settings = ReplicaSettings(member_id, 3, self.bootstrap, load_keys)
-        return GateService(settings, environment, peers, lambda shapes: self.draw_noise(shapes))
+        return GateService(settings, environment, peers, lambda *arguments: self.sampler(*arguments))
 
     def _observe_request(self, source: str, _destination: str, request) -> None:
         if source.startswith("gate-"):

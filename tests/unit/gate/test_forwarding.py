@@ -15,7 +15,7 @@ from egressgate.api.stop import STOP
 from egressgate.authorization.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
 from egressgate.gate.delivery import Deliverer
-from egressgate.gate.noise_supply import NoiseSupply
+from egressgate.gate.payload_builder import PayloadBuilder
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.node.waiting import open_task_scope
@@ -274,7 +274,7 @@ class HeartbeatClient:
     ("max_hedged_bytes", "slow_method"),
     [
         (2**21, (Sequencer, "submit_request")),
-        (0, (NoiseSupply, "take_noise")),
+        (0, (PayloadBuilder, "_add_noise")),
         (0, (Sequencer, "submit_request")),
         (2**21, (Deliverer, "_send_range")),
         (0, (Deliverer, "_send_range")),

@@ -5,8 +5,8 @@ import itertools
 
 import pytest
 
-from egressgate.api.announcement import CHECK_PATHS, PATH_CHECK_LEADS_SECONDS
 from egressgate.api.log import Empty
+from egressgate.api.path_check import CHECK_PATHS, PATH_CHECK_LEADS_SECONDS
 from egressgate.signedlog.log import SignedLog
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site

@@ -11,7 +11,6 @@ from egressgate import limits
 from egressgate.gate.policy_version import OutdatedRequestError, build_reply_version
 from egressgate.ledger.commands import Pause
 from egressgate.ledger.payload_file import describe_payload
-from egressgate.privacy.noise import SAMPLERS
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDirectory
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
@@ -26,7 +25,6 @@ simulate_wide_site = simulate_site(
 
 def start_release(site, age_days=0):
     """Submit totals to the leader's sequencer, and return the task that ends with their commit."""
-    site.draw_noise = SAMPLERS["native"].draw_noise
     leader, request = site.find_leader(), site.build_request(age_days, wait_seconds=120)
     sequencer = leader.program._sequencer
     return leader.process.create_task(
@@ -106,6 +104,29 @@ async def test_pause_passes_a_slow_copy_and_refuses_its_release(site):
     with pytest.raises(OutdatedRequestError):
         await release
     assert (await site.fetch_ledger()).period.rho_spent == 0
+
+
+@simulate_wide_site
+async def test_small_release_passes_a_slow_copy_and_a_repeated_request_draws_no_second_file(site):
+    site.world.network.faults.bytes_per_second = 187_500
+    release = start_release(site)
+    await asyncio.sleep(3)
+    repeat, start_seconds = start_release(site), get_loop_seconds()
+    [outcome] = await site.release_window(1, totals={"tasks": bytes(8)}, wait_for="logged")
+    assert outcome.status in ("logged", "delivered") and get_loop_seconds() - start_seconds < 0.5
+    assert not release.done()
+    assert await asyncio.gather(release, repeat) == [{}, {}]
+    assert len(site.find_leader().program.log.payloads.list_names()) == 1
+
+
+@simulate_wide_site
+async def test_slow_copy_commits_after_its_client_has_stopped_waiting(site):
+    site.world.network.faults.bytes_per_second = 187_500
+    release = start_release(site)
+    await asyncio.sleep(3)
+    release.cancel()
+    await wait_until(lambda: site.find_leader().program.log.store.files.leaves, 60)
+    await wait_until(lambda: not site.find_leader().program.log.payloads._hold_counts, 1)
 
 
 @simulate_wide_site

@@ -9,7 +9,6 @@ from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.gate.sequencer import MAX_QUEUED_REQUEST_COUNT
 from egressgate.ledger import commands
 from egressgate.ledger.period import SECONDS_PER_DAY
-from egressgate.privacy.noise import SAMPLERS
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import NoteSignature, parse_note
 from egressgate.transport.interfaces import PeerIdentity
@@ -149,7 +148,6 @@ async def test_full_queue_refuses_before_anything_is_charged(site):
 @simulate_site(plan_toml=PLAN_TOML.replace(b"dimension = 4", b"dimension = 40000"))
 async def test_gate_refills_an_emptied_shard_in_several_deliveries(site):
     empty_backups = [type(host.drive)(site.world.create_generator()).take_backup() for host in site.shards]
-    site.draw_noise = SAMPLERS["native"].draw_noise
     for age_days in range(30):
         await site.release_window(age_days)
     for host, backup in zip(site.shards, empty_backups, strict=True):

@@ -1,28 +1,36 @@
 """Totals that travel in chunks, between the production sender and a simulated gate."""
 
 import asyncio
+import itertools
+import random
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from egressgate.api.gate import RELEASE, TotalsUpload
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, UPLOAD_TOTALS, ReleaseChunksRequest, TotalsChunks
 from egressgate.errors import (
     AuthorizationError,
+    FormatError,
     InputError,
     NotFoundError,
     UnavailableError,
-    VerificationError,
 )
+from egressgate.gate.totals_uploads import IDLE_TIMEOUT_SECONDS, TotalsUploads
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.commands import Pause
+from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.privacy.noise import SAMPLERS
+from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT
+from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.support.policy_version import FixedVersionClient
-from tests.unit.gate.site import list_statuses, simulate_site
+from tests.unit.gate.site import list_statuses
 from tests.unit.gate.test_file_delivery import record_frame_sizes
 from tests.unit.gate.test_payload_replication import PAYLOAD_SIZE_BYTES, simulate_wide_site, start_release
 
@@ -31,7 +39,7 @@ TOTAL = (123_456_789_012).to_bytes(8, "little")
 
 def start_upload(site, timeout_seconds=20):
     """Return the release's task, and the growing list of the sizes of the releaser's requests."""
-    site.draw_noise, sizes = SAMPLERS["native"].draw_noise, []
+    sizes = []
 
     def record_request(source, destination, request):
         if source == "releaser" and site.world.network.services[destination][0].is_alive:
@@ -88,25 +96,171 @@ async def test_upload_leaves_a_paused_leader_within_three_seconds(site):
     assert list_statuses((await asyncio.wait_for(release, 3)).outcomes) == ["delivered"] * 2
 
 
-@simulate_site()
-async def test_totals_need_their_reading_their_whole_digest_and_the_releaser_role(site):
-    data, sizes = TOTAL * 5, {"tasks": 8, "update": 32}
-    chunks = TotalsChunks(reading_id=bytes(16), size_bytes=len(data), sha256="0" * 64, start=0, data=data)
+class ManualUpload:
+    """Sends the requests of one reading in any order. Its first block starts 8 bytes into a chunk."""
+
+    def __init__(self, site, reading_id=bytes(16)):
+        self.site, self.used_blocks, self._draw_numbers = site, [], itertools.count(1)
+        self.totals = np.arange(1 + PAYLOAD_SIZE_BYTES // 8) * 1000
+        sizes = {"tasks": 8, "update": PAYLOAD_SIZE_BYTES}
+        self.reference = TotalsUpload(reading_id=reading_id, sizes_bytes=sizes)
+        self.chunk_count = count_chunks(self.totals.nbytes)
+        site.sampler = self._create_source
+
+    def _create_source(self, _value_count, _sigma):
+        """Every value of a block's noise is 100 times the draw's number, plus the block's index."""
+        number = next(self._draw_numbers)
+
+        def fill_block(index, output):
+            self.used_blocks.append((number, index))
+            output[:] = 100 * number + index
+
+        return fill_block
+
+    async def release(self, age_days=0):
+        totals = dict.fromkeys(self.reference.sizes_bytes, b"")
+        request = self.site.build_request(age_days, totals=totals, upload=self.reference)
+        return (await self.site.call_gate("releaser", RELEASE, request)).outcomes
+
+    async def open(self, age_days=0):
+        with pytest.raises(NotFoundError, match="lacks chunks"):
+            await self.release(age_days)
+
+    async def send_range(self, start, end, /, role="releaser", **changes):
+        data = self.totals.data.cast("B")[start * CHUNK_SIZE_BYTES : end * CHUNK_SIZE_BYTES]
+        fields = {"reading_id": self.reference.reading_id, "size_bytes": self.totals.nbytes, "start": start}
+        message = TotalsChunks(**fields | {"data": data} | changes)
+        return (await self.site.call_gate(role, UPLOAD_TOTALS, message)).indexes
+
+    async def send_all(self):
+        for start in range(0, self.chunk_count, 11):
+            missing = await self.send_range(start, start + 11)
+        assert missing == []
+
+    async def read_noise(self, outcomes):
+        [leaf] = self.site.find_leader().program.log.store.files.leaves[-1:]
+        content = await self.site.find_leader().program.log.payloads.read_file(leaf.files[0])
+        return (np.frombuffer(outcomes[0].payload + content, np.int64) - self.totals).tolist()
+
+
+def list_expected_noise(first_number):
+    block_count = PAYLOAD_SIZE_BYTES // TOTALS_BLOCK_SIZE_BYTES
+    blocks = 100 * (first_number + 1) + np.arange(block_count)
+    return [100 * first_number, *np.repeat(blocks, NOISE_BLOCK_VALUE_COUNT).tolist()]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_repeated_and_reordered_ranges_meet_each_noise_block_once(seed):
+    @simulate_wide_site
+    async def run_scenario(site):
+        upload, generator = ManualUpload(site), random.Random(seed)
+        await upload.open()
+        while True:
+            starts = generator.choices(range(upload.chunk_count), k=3)
+            sends = [upload.send_range(start, start + generator.choice([1, 1, 2, 5, 9])) for start in starts]
+            if [] in await asyncio.gather(*sends):
+                break
+            await upload.open()  # A late copy of the first request neither commits nor starts again.
+        upload.totals += 1  # Other bytes for the same chunks are ignored.
+        await upload.send_all()
+        upload.totals -= 1
+        assert await upload.read_noise(await upload.release()) == list_expected_noise(1)
+        assert len(upload.used_blocks) == len(set(upload.used_blocks)) == 9
+
+    run_scenario()
+
+
+async def change_charge(upload):
+    budget = (await upload.site.fetch_ledger()).budget
+    await upload.site.submit_action(msgspec.structs.replace(budget, epsilon="1"))
+    await upload.open()
+
+
+async def change_window(upload):
+    await upload.open(age_days=1)
+    await upload.open()
+
+
+async def wait_for_expiry(upload):
+    await asyncio.sleep(IDLE_TIMEOUT_SECONDS + 1)
+    assert not upload.site.find_leader().program._uploads._uploads
+    await upload.open()
+
+
+@pytest.mark.parametrize(
+    ("change", "first_number"), [(change_charge, 3), (change_window, 5), (wait_for_expiry, 3)]
+)
+def test_noised_totals_are_discarded_and_drawn_afresh_after_a_change(change, first_number):
+    @simulate_wide_site
+    async def run_scenario(site):
+        await (upload := ManualUpload(site)).open()
+        await upload.send_all()
+        await change(upload)
+        assert (await site.fetch_ledger()).period.rho_spent == 0
+        await upload.send_all()
+        assert await upload.read_noise(await upload.release()) == list_expected_noise(first_number)
+
+    run_scenario()
+
+
+@simulate_wide_site
+async def test_chunks_need_their_own_admitted_request_and_the_releaser_role(site):
+    other_upload, upload = ManualUpload(site, b"x" * 16), ManualUpload(site)
+    await upload.send_all()
+    await upload.open()
+    await other_upload.send_all()
     with pytest.raises(AuthorizationError):
-        await site.call_gate("auditor", UPLOAD_TOTALS, chunks)
-    for changes in ({"start": 1}, {"data": data[1:]}, {"data": data * 2}):
-        with pytest.raises(InputError, match="not whole chunks"):
-            await site.call_gate("releaser", UPLOAD_TOTALS, msgspec.structs.replace(chunks, **changes))
-    assert (await site.call_gate("releaser", UPLOAD_TOTALS, chunks)).indexes == []
-    for reading_id, error_type in ((b"x" * 16, NotFoundError), (bytes(16), VerificationError)):
-        upload = TotalsUpload(reading_id=reading_id, sha256=chunks.sha256, sizes_bytes=sizes)
-        with pytest.raises(error_type):
-            await site.call_gate(
-                "releaser", RELEASE, site.build_request(totals=dict.fromkeys(sizes, b""), upload=upload)
-            )
-    assert (await site.fetch_ledger()).period.rho_spent == 0
-    await asyncio.sleep(61)
-    assert not site.find_leader().program._uploads._uploads
+        await upload.send_range(0, 1, "auditor")
+    assert len(await upload.send_range(0, 0)) == upload.chunk_count and not upload.used_blocks
+    await site.submit_action(Pause())
+    assert list_statuses(await other_upload.release()) == ["refused"] * 2
+    assert list(site.find_leader().program._uploads._uploads) == [upload.reference.reading_id]
+
+
+@simulate_wide_site
+async def test_released_query_needs_no_chunks(site):
+    await site.release_window(totals={"tasks": TOTAL})
+    upload = ManualUpload(site)
+    sizes = {"update": PAYLOAD_SIZE_BYTES, "tasks": 8}
+    upload.reference = msgspec.structs.replace(upload.reference, sizes_bytes=sizes)
+    await upload.open()
+    assert await upload.send_range(0, 0) == list(range(upload.chunk_count - 1))
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"data": bytes(CHUNK_SIZE_BYTES - 1)}, "not whole chunks"),
+        ({"start": 32}, "not whole chunks"),
+        ({"size_bytes": PAYLOAD_SIZE_BYTES}, "size_bytes is not"),
+        ({"data": (2**62).to_bytes(8, "little") * (CHUNK_SIZE_BYTES // 8)}, "a total exceeds"),
+    ],
+)
+def test_invalid_chunk_ends_its_upload_and_charges_nothing(changes, message):
+    @simulate_wide_site
+    async def run_scenario(site):
+        await (upload := ManualUpload(site)).open()
+        with pytest.raises(InputError, match=message):
+            await upload.send_range(0, 1, **changes)
+        assert not site.find_leader().program._uploads._uploads
+        assert (await site.fetch_ledger()).period.rho_spent == 0
+
+    run_scenario()
+
+
+@simulate_wide_site
+async def test_upload_to_a_replica_of_0_6_0_has_its_digest_and_small_ranges(site):
+    receive_chunks, messages = TotalsUploads.receive_chunks, []
+
+    async def receive_as_before(uploads, message):
+        if not message.sha256 or len(message.data) > 4 * CHUNK_SIZE_BYTES:
+            raise FormatError("the body is not a valid TotalsChunks")
+        messages.append(message)
+        return await receive_chunks(uploads, message)
+
+    with mock.patch.object(TotalsUploads, "receive_chunks", receive_as_before):
+        assert list_statuses((await start_upload(site)[0]).outcomes) == ["delivered"] * 2
+    assert {message.sha256 for message in messages} == {compute_digest(TOTAL * (1 + PAYLOAD_SIZE_BYTES // 8))}
 
 
 @simulate_wide_site

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from egressgate.privacy.accounting import MAX_GRID_TOTAL
 from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
 from egressgate.privacy.encodings import compute_payload_size
-from egressgate.privacy.noise import MAX_NARROW_VALUE_COUNT, SAMPLERS, AutomaticSampler, Sampler, add_noise
+from egressgate.privacy.noise import SAMPLERS, add_noise
 
 for_each_encoding = pytest.mark.parametrize("encoding", ["int8", "int16"])
 # Integers at and beside the ties, including the tie above the largest integer of each encoding.
@@ -54,8 +54,8 @@ def test_bytes_are_the_exponent_and_then_the_integers():
 def test_decoded_payload_has_the_totals_mean_and_the_noises_variance(encoding):
     count, sigma = 400_000, 3 * 2**30
     totals = np.random.default_rng(0).integers(-2 * sigma, 2 * sigma, count)
-    (noise,) = SAMPLERS["auto"].draw_noise([(count, sigma)])
-    errors = (decode_blocks(add_noise(totals.tobytes(), noise, encoding), count, encoding) - totals) / sigma
+    payload = add_noise(SAMPLERS["auto"], totals.tobytes(), sigma, encoding)
+    errors = (decode_blocks(payload, count, encoding) - totals) / sigma
     # Each bound is over seven standard errors, so a run fails by chance with a probability below 1e-10.
     assert abs(errors.mean()) < 0.012 and abs(np.corrcoef(errors, totals)[0, 1]) < 0.012
     assert (errors**2).mean() == pytest.approx(1, abs=0.017)
@@ -67,16 +67,5 @@ def test_decoded_payload_has_the_totals_mean_and_the_noises_variance(encoding):
 @pytest.mark.parametrize("count", [1, 256, 257, 5000])
 def test_size_does_not_depend_on_the_totals(encoding, count):
     for total in (0, 2**30, MAX_GRID_TOTAL - 2**30, -MAX_GRID_TOTAL):
-        (noise,) = SAMPLERS["native"].draw_noise([(count, 2**30)])
-        payload = add_noise(np.full(count, total).tobytes(), noise, encoding)
+        payload = add_noise(SAMPLERS["native"], np.full(count, total).tobytes(), 2**30, encoding)
         assert len(payload) == compute_payload_size(count, encoding)
-
-
-def test_automatic_sampler_chooses_by_each_payloads_size():
-    narrow, wide = (
-        Sampler(lambda array, sigma, sign=sign: array.fill(sign * sigma), 10**9) for sign in (1, -1)
-    )
-    shapes = [(MAX_NARROW_VALUE_COUNT, 2), (MAX_NARROW_VALUE_COUNT + 1, 3), (5, 3), (10**5, 4)]
-    draws = AutomaticSampler(narrow, wide).draw_noise(shapes)
-    assert [set(draw.tolist()) for draw in draws] == [{2}, {-3}, {3}, {-4}]
-    assert SAMPLERS["auto"] == AutomaticSampler(SAMPLERS["opendp"], SAMPLERS["native"])

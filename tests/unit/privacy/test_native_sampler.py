@@ -5,23 +5,35 @@ and comparisons that the 212th binary digit decides.
 """
 
 import ctypes
+import decimal
+import hashlib
+import itertools
 import math
 import os
 import random
 import shlex
 import subprocess
 import sysconfig
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher
-from cryptography.hazmat.primitives.ciphers.algorithms import ChaCha20
+from cryptography.hazmat.primitives.ciphers.algorithms import AES256
+from cryptography.hazmat.primitives.ciphers.modes import ECB
 
-from egressgate.privacy._sampler import select_samples
-from egressgate.privacy.gaussian import build_distribution, decide_proposal, fill_gaussian, write_samples
+from egressgate.privacy import gaussian
+from egressgate.privacy._sampler import HAS_VAES_KERNEL, select_samples
+from egressgate.privacy.gaussian import (
+    DrawWord,
+    ProposalDistribution,
+    build_distribution,
+    decide_proposal,
+    fill_noise_block,
+    generate_seed,
+)
 from egressgate.privacy.noise import MAX_GRID_SIGMA
 
 SOURCE_FILE = Path(__file__).parents[3] / "src/egressgate/privacy/_sampler.c"
@@ -34,7 +46,25 @@ void estimate_probabilities(uint32_t *values, int count, int block_index, unsign
     for (int index = 0; index < count; index++)
         values[index] = estimate_probability((Parameters){{0, scale, bias}}, block_index, values[index]);
 }}
+void decide_scalar(Parameters *parameters, char *data, int count, uint64_t *values, uint32_t *decisions) {{
+    decide_group(*parameters, data, count, values, decisions);
+}}
+#ifdef VAES_TARGET
+VAES_TARGET
+void decide_vaes(Parameters *parameters, char *data, int count, uint64_t *values, uint32_t *decisions) {{
+    for (int start = 0; start < count; start += LANE_COUNT) {{
+        Vector words[3];
+        memcpy(words, data + start * PROPOSAL_SIZE_BYTES, sizeof words);
+        GroupDecisions group = decide_lanes(*parameters, words);
+        memcpy(values + start, group.values, sizeof group.values);
+        for (int lane = 0; lane < LANE_COUNT; lane++)
+            decisions[start + lane] = (group.undecided_mask >> lane & 1) * UNDECIDED |
+                                      (group.accepted_mask >> lane & 1) * ACCEPTED;
+    }}
+}}
+#endif
 """
+SEED = bytes(range(32))
 # The block size doubles between the last two, so they have the extreme ratios of block size to sigma.
 SIGMAS = [1, 2, 3, 5, 12, 1000, 2**31 + 1, 2**32, 2**32 + 1, 44_898_513_397, 2**49 + 1, MAX_GRID_SIGMA]
 SIGMAS += [2**50 - 1, 2**50, 5 * 2**40 // 6, 5 * 2**40 // 6 + 1]
@@ -66,6 +96,23 @@ def encode_proposal(sigma: int, value: int, uniform: int, generator: random.Rand
     geometric = (2 * generator.getrandbits(64) + 1) << block_index
     proposal = offset | (value < 0) << 51 | uniform << 52 | geometric % 2**24 << 72
     return proposal, [(geometric >> shift) % 2**64 for shift in range(24, block_index + 1, 64)]
+
+
+def write_samples(
+    distribution: ProposalDistribution, proposals: memoryview, output: np.ndarray, draw_word: DrawWord
+) -> int:
+    """Like `fill_noise_block`, for chosen proposals and further words. Return the number of samples."""
+    parameters, sample_count = (distribution.offset_bit_count, distribution.scale, distribution.bias), 0
+    while True:
+        decided_count, accepted_count = select_samples(proposals, output[sample_count:], *parameters)
+        proposals, sample_count = proposals[12 * decided_count :], sample_count + accepted_count
+        if not proposals or sample_count == len(output):
+            return sample_count
+        sample = decide_proposal(distribution, int.from_bytes(proposals[:12], "little"), draw_word)
+        proposals = proposals[12:]
+        if sample is not None:
+            output[sample_count] = sample
+            sample_count += 1
 
 
 def run_proposals(sigma: int, proposals: list[int], words: Iterable[int], max_sample_count: int) -> list[int]:
@@ -164,23 +211,83 @@ def test_value_beyond_the_largest_multiple_of_sigma_is_rejected(multiple: int) -
     assert run_proposals(2**50, [proposal], words, 1) == []
 
 
-def test_each_keystream_byte_is_used_once_and_in_order(monkeypatch: pytest.MonkeyPatch) -> None:
-    key, sigma = bytes(range(32)), 10**10
-    keystream = Cipher(ChaCha20(key, bytes(16)), None).encryptor()
-    expected, sample_count, words = np.empty(1_000_000, np.int64), 0, []
+@pytest.fixture(params=[False, True], ids=["library", "vaes"])
+def each_kernel(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.param and not HAS_VAES_KERNEL:
+        pytest.skip("this processor lacks AVX-512 or VAES")
+    monkeypatch.setattr(gaussian, "HAS_VAES_KERNEL", request.param)
 
-    def draw_word() -> int:
-        words.append(int.from_bytes(keystream.update(bytes(8))))
-        return words[-1]
 
-    while sample_count < len(expected):
-        proposals = memoryview(keystream.update(bytes(12 * 16_384)))
-        sample_count += write_samples(
-            build_distribution(sigma), proposals, expected[sample_count:], draw_word
-        )
-    monkeypatch.setattr(os, "urandom", lambda size_bytes: key[:size_bytes])
-    fill_gaussian(output := np.empty_like(expected), sigma)
-    assert words and (output == expected).all()
+def draw_block(sigma: int, noise_block_index: int, value_count: int = 65_536) -> np.ndarray:
+    fill_noise_block(SEED, sigma, noise_block_index, output := np.empty(value_count, np.int64))
+    return output
+
+
+def read_stream(noise_block_index: int, stream_index: int, size_bytes: int) -> bytes:
+    prefix = noise_block_index.to_bytes(4) + stream_index.to_bytes(4)
+    counters = b"".join(prefix + counter.to_bytes(8) for counter in range(size_bytes // 16))
+    return Cipher(AES256(SEED), ECB()).encryptor().update(counters)
+
+
+def iterate_specified_samples(sigma: int, noise_block_index: int) -> Iterator[tuple[int, bool]]:
+    """Follow docs/protocol.md without any code of the product. The flag marks a use of the further words."""
+    width = 2 ** ((6 * sigma // 5).bit_length() - 1)
+    bound = max(Fraction(694, 1000) * step - Fraction((step * width) ** 2, 2 * sigma**2) for step in range(3))
+    proposals = read_stream(noise_block_index, 0, 12 * 140_000)
+    for index in range(140_000):
+        proposal = int.from_bytes(proposals[12 * index : 12 * index + 12], "little")
+        step = ((proposal >> 72) & -(proposal >> 72)).bit_length() - 1
+        position, uniform = step * width + proposal % width, (proposal >> 52) % 2**20
+        value = -position - 1 if proposal >> 51 & 1 else position
+        exponent = -Fraction(value**2, 2 * sigma**2) - bound
+        threshold = 2 ** (20 + step) * math.exp(exponent)
+        if is_close := -0.001 < threshold - uniform < 1.001:
+            with decimal.localcontext(prec=60):
+                threshold = (
+                    2 ** (20 + step) * (decimal.Decimal(exponent.numerator) / exponent.denominator).exp()
+                )
+            uniform += Fraction(int.from_bytes(read_stream(noise_block_index, index + 1, 16)), 2**128)
+        if uniform < threshold:
+            yield value, is_close
+
+
+@pytest.mark.usefixtures("each_kernel")
+@pytest.mark.parametrize(("sigma", "noise_block_index"), [(1, 19), (44_898_513_397, 3), (2**50, 20)])
+def test_noise_block_is_the_specified_function_of_its_seed(sigma: int, noise_block_index: int) -> None:
+    samples = itertools.islice(iterate_specified_samples(sigma, noise_block_index), 65_536)
+    expected, close_flags = zip(*samples, strict=True)
+    assert draw_block(sigma, noise_block_index).tolist() == list(expected)
+    close_index = close_flags.index(True)
+    for value_count in (*range(1, 40), close_index, close_index + 1, close_index + 2):
+        assert draw_block(sigma, noise_block_index, value_count).tolist() == list(expected[:value_count])
+
+
+@pytest.mark.usefixtures("each_kernel")
+def test_noise_never_changes_between_versions() -> None:
+    """A customer replays old releases. docs/protocol.md has the first assertion's values."""
+    assert draw_block(1000, 1, 4).tolist() == [669, 1400, 524, -271]
+    digest = hashlib.sha256()
+    for sigma, noise_block_index in itertools.product(SIGMAS, (*range(8), 2047)):
+        digest.update(draw_block(sigma, noise_block_index))
+    assert digest.hexdigest() == "1042fed9eb23dd1dc2b4ce20e350f966f1610ba8a2d17b21f7869ce583b7a609"
+
+
+@pytest.mark.skipif(not HAS_VAES_KERNEL, reason="this processor lacks AVX-512 or VAES")
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_both_kernels_decide_rare_proposals_alike(estimates: ctypes.CDLL, sigma: int) -> None:
+    distribution, generator = build_distribution(sigma), np.random.default_rng(sigma)
+    parameters = np.array([distribution.offset_bit_count, distribution.scale, distribution.bias], np.uint32)
+    proposals = generator.integers(0, 2**32, (2**18, 3), np.uint32)
+    # Each block index is equally frequent, and so is each magnitude of the uniform value.
+    geometric = (proposals[:, 2] >> 8 | 1) << generator.integers(0, 25, len(proposals), np.uint32)
+    uniform = proposals[:, 0] >> 12 >> generator.integers(0, 21, len(proposals), np.uint32)
+    proposals[:, 1], proposals[:, 2] = proposals[:, 1] % 2**20 | uniform << 20, geometric << 8 | uniform >> 12
+    results = []
+    for decide in (estimates.decide_scalar, estimates.decide_vaes):
+        values, decisions = np.empty(len(proposals), np.int64), np.empty(len(proposals), np.uint32)
+        decide(parameters.ctypes, proposals.ctypes, len(proposals), values.ctypes, decisions.ctypes)
+        results.append(np.stack([values, decisions]))
+    assert np.array_equal(*results) and set(results[0][1]) == {0, 1, 2, 3}
 
 
 @pytest.mark.parametrize(
@@ -197,17 +304,17 @@ def test_failing_or_stuck_random_source_raises(
 
     monkeypatch.setattr(os, "urandom", read_random_bytes)
     with pytest.raises(OSError, match=message):
-        fill_gaussian(np.zeros(1, np.int64), 1000)
+        generate_seed()
 
 
 @pytest.mark.parametrize("sigma", [0, -1, 2**50 + 1])
 def test_invalid_sigma_is_rejected(sigma: int) -> None:
     with pytest.raises(ValueError, match="sigma must be"):
-        fill_gaussian(np.zeros(1, np.int64), sigma)
+        draw_block(sigma, 0)
 
 
 def test_invalid_output_or_offset_bit_count_is_rejected() -> None:
     with pytest.raises(ValueError, match="not an int64 array"):
-        fill_gaussian(np.zeros(7, np.uint8), 1)
+        fill_noise_block(SEED, 1, 0, np.zeros(7, np.uint8))
     with pytest.raises(ValueError, match="offset_bit_count must be"):
         select_samples(memoryview(bytes(12)), np.zeros(1, np.int64), 51, 0, 0)

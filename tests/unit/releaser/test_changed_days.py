@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -267,6 +267,19 @@ def test_file_that_a_manual_release_lacks_is_reported(
     run_scenario(scenario)
 
 
+def run_before_recording(
+    monkeypatch: pytest.MonkeyPatch, client: ReleaseClient, action: Callable[[], Awaitable[None]]
+) -> None:
+    """Run `action` after `client` has read the ledger, and before it records and submits its reading."""
+    record_files = client._record_files
+
+    async def run_and_record(*arguments: Any) -> None:
+        await action()
+        await record_files(*arguments)
+
+    monkeypatch.setattr(client, "_record_files", run_and_record)
+
+
 def create_recording_client(site: ClientSite, directory: Path) -> ReleaseClient:
     client = site.create_client()
     client.config = replace(client.config, schedule=ScheduleConfig(directory=directory))
@@ -346,7 +359,7 @@ def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committed_name: str, uncommitted_name: str
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        async def release_concurrently(*_: object, **__: object) -> None:
+        async def release_concurrently() -> None:
             other_client = create_recording_client(site, tmp_path)
             # Its record is written, but it gets no reply.
             with mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")):
@@ -358,8 +371,7 @@ def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
         client = create_recording_client(site, tmp_path)
         for host in site.witnesses:
             host.kill_process()
-        # `announce_release` runs after `client` has read the ledger, and before it submits its totals.
-        monkeypatch.setattr(client, "announce_release", release_concurrently)
+        run_before_recording(monkeypatch, client, release_concurrently)
         report = await client.release(
             day_directory / uncommitted_name, START_DATE, timeout_seconds=6, allow_unsealed=True
         )
@@ -412,7 +424,7 @@ def test_day_is_compared_with_the_first_of_two_manual_releases_of_different_quer
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, first_name: str, second_name: str, is_refilled: bool
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        async def release_concurrently(*_: object, **__: object) -> None:
+        async def release_concurrently() -> None:
             other_client = create_recording_client(site, tmp_path)
             await other_client.release(
                 day_directory / first_name, START_DATE, query_names=[first_query], allow_unsealed=True
@@ -420,8 +432,7 @@ def test_day_is_compared_with_the_first_of_two_manual_releases_of_different_quer
 
         client = create_recording_client(site, tmp_path)
         second_query, first_query, *_ = decode_plan(await client.fetch_plan()).queries_by_name
-        # `announce_release` runs after `client` has read the ledger, so both runs are recorded.
-        monkeypatch.setattr(client, "announce_release", release_concurrently)
+        run_before_recording(monkeypatch, client, release_concurrently)
         report = await client.release(
             day_directory / second_name, START_DATE, query_names=[second_query], allow_unsealed=True
         )

@@ -16,7 +16,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
+from egressgate.api.path_check import PATH_CHECK_LEADS_SECONDS
 from egressgate.api.policy_version import pin_policy
 from egressgate.api.withdrawals import CADENCE_REASON_PREFIX, WITHDRAWN_REASON_PREFIX
 from egressgate.authorization.vouching import VOUCHER_LIFETIME_SECONDS
@@ -53,15 +53,13 @@ from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sources.table_paths import find_table_name
 from egressgate.releaser.totals import compute_totals_in_thread
 
-_ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
-_FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
+_FINAL_POLICY_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _FINAL_LISTING_LEAD_SECONDS = 5.0
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
 _HELD_TOTALS_DIVISOR = 8  # An attempt reads no further day once its totals exceed this part of the memory.
 _FINAL_REASON_PREFIXES = (WITHDRAWN_REASON_PREFIX, CADENCE_REASON_PREFIX)
 
-_StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
 
 logger = logging.getLogger(__name__)
 
@@ -173,12 +171,14 @@ class Scheduler:
     async def _release_due_days(
         self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
     ) -> None:
-        started_days = _StartedDays()
-        announcer = asyncio.create_task(self._announce_first_day(client, started_days, send_time_seconds))
+        has_started_day = asyncio.Event()
+        checker = asyncio.create_task(self._check_paths_forever(client, has_started_day, send_time_seconds))
         try:
-            ledger, days = await self._read_until_send_time(client, ledger, started_days, send_time_seconds)
+            ledger, days = await self._read_until_send_time(
+                client, ledger, has_started_day, send_time_seconds
+            )
         finally:
-            announcer.cancel()
+            checker.cancel()
         committed_days = []
         for index, day in enumerate(days):
             with self.metrics.report_errors(f"window {day.window} was not released"), pin_policy(ledger):
@@ -192,19 +192,13 @@ class Scheduler:
         for day in committed_days:
             await asyncio.to_thread(self._sent_days.record_day, day.window, day.reading.file_versions)
 
-    async def _announce_first_day(
-        self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
+    async def _check_paths_forever(
+        self, client: ReleaseClient, has_started_day: asyncio.Event, send_time_seconds: int
     ) -> None:
-        """Announce at a time that no row affects: a late draw would delay the release, and so reveal it."""
-        encoded_plan, window = await started_days.get()
-        # If reading overruns, each later send time is announced alike.
+        """If reading overruns, each later send time gets the same checks."""
+        await has_started_day.wait()
         for time_seconds in itertools.count(send_time_seconds, self._config.retry_interval_seconds):
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._request_path_checks(client, time_seconds))
-                # The second also finds the leader, and collects vouchers that are valid at the send time.
-                for lead_seconds in (_ANNOUNCEMENT_LEAD_SECONDS, _FINAL_ANNOUNCEMENT_LEAD_SECONDS):
-                    await self._sleep_until(time_seconds - lead_seconds)
-                    await client.announce_release(encoded_plan, window)
+            await self._request_path_checks(client, time_seconds)
             await self._sleep_until(time_seconds + self._lead_seconds)
 
     async def _request_path_checks(self, client: ReleaseClient, send_time_seconds: int) -> None:
@@ -218,11 +212,15 @@ class Scheduler:
                 )
 
     async def _read_until_send_time(
-        self, client: ReleaseClient, ledger: SiteLedger, started_days: _StartedDays, send_time_seconds: int
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        has_started_day: asyncio.Event,
+        send_time_seconds: int,
     ) -> tuple[SiteLedger, list[_PreparedDay]]:
         self.metrics.start_reading()
         try:
-            days = await self._prepare_days(client, ledger, send_time_seconds, started_days)
+            days = await self._prepare_days(client, ledger, send_time_seconds, has_started_day)
         finally:
             read_seconds = self.metrics.finish_reading()
         if not days:
@@ -245,7 +243,7 @@ class Scheduler:
         Whatever depends on the rows, logging included, comes before it.
         """
         listing_lead_seconds = min(_FINAL_LISTING_LEAD_SECONDS, self._lead_seconds / 4)
-        policy_lead_seconds = min(_FINAL_ANNOUNCEMENT_LEAD_SECONDS, listing_lead_seconds / 2)
+        policy_lead_seconds = min(_FINAL_POLICY_LEAD_SECONDS, listing_lead_seconds / 2)
         listing_seconds = sum(day.listing_seconds for day in days)
         send_time_seconds = self._find_send_time(self._get_time_seconds())
         while True:
@@ -356,7 +354,11 @@ class Scheduler:
         return False
 
     async def _prepare_days(
-        self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        send_time_seconds: int,
+        has_started_day: asyncio.Event,
     ) -> list[_PreparedDay]:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
@@ -381,7 +383,7 @@ class Scheduler:
             result: _PreparedDay | DayState | None = "held_back"
             with self.metrics.report_errors(f"window {window} is held back"):
                 result = await self._prepare_day(
-                    client, ledger, window, time_seconds, window == windows[0], started_days, days
+                    client, ledger, window, time_seconds, window == windows[0], has_started_day, days
                 )
             if isinstance(result, _PreparedDay):
                 days.append(result)
@@ -409,7 +411,7 @@ class Scheduler:
         window: datetime.date,
         time_seconds: int,
         is_newest: bool,
-        started_days: _StartedDays,
+        has_started_day: asyncio.Event,
         held_days: list[_PreparedDay],
     ) -> _PreparedDay | DayState | None:
         """Return the day's totals, or why it has none. An earlier day without a directory gives None."""
@@ -442,7 +444,7 @@ class Scheduler:
                 window,
             )
             return "waiting"
-        started_days.put_nowait((ledger.plan, window))
+        has_started_day.set()
         day = await self._read_day(client, window, ledger.plan, marker, held_days)
         for name in names:
             ledger.charge_admission(window, name, time_seconds)

@@ -1,4 +1,4 @@
-"""When a releaser announces a release, and that it works without an answer. The site starts at 03:00:00."""
+"""When the gate and the vendor hear of a release. The site starts at 03:00:00."""
 
 import asyncio
 import datetime
@@ -10,7 +10,6 @@ from typing import Any
 
 import pytest
 
-from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.gate import GET_ROSTER, RELEASE
 from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
@@ -45,11 +44,11 @@ def day_directory(tmp_path: Path) -> Path:
 
 
 def record_request_times(site: ClientSite) -> dict[str, float]:
-    """Return a dictionary that receives the first time of each announcement and release request."""
+    """Return a dictionary that receives the first time of a release request."""
     times: dict[str, float] = {}
 
     def record_request(_source: str, _destination: str, request: Request) -> None:
-        if request.path in (ANNOUNCE.path, RELEASE.path):
+        if request.path == RELEASE.path:
             times.setdefault(request.path, site.get_time_seconds())
 
     site.world.network.request_observers.append(record_request)
@@ -63,18 +62,6 @@ def delay_reading(monkeypatch: pytest.MonkeyPatch, read_seconds: float) -> None:
         return result
 
     monkeypatch.setattr("asyncio.to_thread", run_slowly)
-
-
-def test_wide_release_is_drawn_during_the_read(day_directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    async def scenario(site: ClientSite) -> None:
-        release = asyncio.create_task(site.create_client().release(day_directory, WINDOW))
-        await asyncio.sleep(5)
-        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == DIMENSION + 1
-        assert (await release).exit_code == 0
-        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 0
-
-    delay_reading(monkeypatch, 10)
-    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
 
 
 def record_outside_requests(site: ClientSite) -> list[tuple[float, str]]:
@@ -95,7 +82,7 @@ def no_idle_rechecks(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.usefixtures("no_idle_rechecks")
-def test_narrow_release_is_announced_only_inside_the_site(
+def test_vendor_hears_nothing_during_the_read_or_of_a_refused_release(
     day_directory: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def scenario(site: ClientSite) -> None:
@@ -105,7 +92,6 @@ def test_narrow_release_is_announced_only_inside_the_site(
             site.create_client().release(day_directory, WINDOW, query_names=["tasks"])
         )
         await asyncio.sleep(9.9)
-        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 1
         assert (requests, connection_times) == ([], [])
         assert (await release).exit_code == 0
         assert len(connection_times) == 1
@@ -184,19 +170,8 @@ def test_slow_proof_that_arrives_before_the_send_time_is_not_repeated(tmp_path: 
     run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
 
 
-def test_gate_without_the_endpoint_releases_without_delay(day_directory: Path) -> None:
-    async def scenario(site: ClientSite) -> None:
-        for host in site.gates:
-            del host.program._router._endpoint_routes[ANNOUNCE.path]
-        times = record_request_times(site)
-        assert (await site.create_client().release(day_directory, WINDOW)).exit_code == 0
-        assert times[RELEASE.path] - times[ANNOUNCE.path] < 0.1
-
-    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
-
-
 @pytest.mark.parametrize("read_seconds", [0, 100, 140])
-def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
+def test_scheduled_release_time_does_not_follow_the_time_spent_reading(
     day_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float
 ) -> None:
     async def scenario(site: ClientSite) -> None:
@@ -213,7 +188,7 @@ def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
         )
         await asyncio.sleep(600)
         assert scheduler.cancel()
-        expected = {ANNOUNCE.path: START_TIME_SECONDS + 180, RELEASE.path: START_TIME_SECONDS + 240}
+        expected = {RELEASE.path: START_TIME_SECONDS + 240}
         assert times == pytest.approx(expected, abs=0.1)
 
     delay_reading(monkeypatch, read_seconds)
@@ -221,7 +196,7 @@ def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
 
 
 @pytest.mark.parametrize("read_seconds", [0, 149.5])
-def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
+def test_scheduled_narrow_release_has_its_vouchers_before_the_send_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float
 ) -> None:
     writer = OutcomeWriter(tmp_path, WINDOW)
@@ -241,12 +216,11 @@ def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
             Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
         )
         await asyncio.sleep(START_TIME_SECONDS + 239.8 - site.get_time_seconds())
-        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 5
         later_paths: list[str] = []
         site.world.network.request_observers.append(lambda *arguments: later_paths.append(arguments[2].path))
         await asyncio.sleep(5)
         assert scheduler.cancel()
-        expected = {ANNOUNCE.path: START_TIME_SECONDS + 180, RELEASE.path: START_TIME_SECONDS + 240}
+        expected = {RELEASE.path: START_TIME_SECONDS + 240}
         assert times == pytest.approx(expected, abs=0.1)
         assert GET_ROSTER.path not in later_paths
 

@@ -1,0 +1,121 @@
+"""Makes the payloads of a request's admitted releases, and stores those that are files on a majority."""
+
+import asyncio
+import contextlib
+import functools
+import hashlib
+from collections.abc import Mapping
+from typing import cast
+
+from egressgate import limits
+from egressgate.api.gate import ReleaseRequest
+from egressgate.errors import CorruptStateError, InputError, NotFoundError
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.formats import LogFeature
+from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
+from egressgate.ledger.schedule import Charge
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.noise import Sampler, add_noise
+from egressgate.privacy.plan import VALUE_SIZE_BYTES
+
+# OpenDP draws this many in about 1 ms. For fewer, waking a worker thread costs more than it saves.
+_MAX_INLINE_VALUE_COUNT = 64
+
+# By query: the noised values of an upload, and the charge for which they were drawn.
+UploadedPayloads = Mapping[str, tuple[Charge, memoryview]]
+
+
+class MissingTotalsError(NotFoundError):
+    """The ledger would admit the queries of `charges`, whose totals must be uploaded first."""
+
+    def __init__(self, charges: dict[str, Charge]) -> None:
+        super().__init__("the leader lacks chunks of the totals; nothing was charged")
+        self.charges = charges
+
+
+def is_stored_as_file(ledger: SiteLedger, charge: Charge) -> bool:
+    is_large = charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
+    return is_large and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+
+
+class PayloadBuilder:
+    """The payloads of one request. One whose charge has changed is replaced, with other noise."""
+
+    def __init__(
+        self, log: GateLog, sampler: Sampler, request: ReleaseRequest, uploaded: UploadedPayloads
+    ) -> None:
+        self._log = log
+        self._sampler = sampler
+        self._request = request
+        self._uploaded = uploaded
+        self._payloads: dict[str, tuple[Charge, bytes | PayloadFile]] = {}
+        self._file_holds = contextlib.ExitStack()
+
+    def count_record_bytes(self) -> int:
+        """Return the most bytes that the payloads can add to a Raft record. A larger upload is a file."""
+        sizes = [len(content) for _, content in self._uploaded.values()]
+        sizes += map(len, self._request.totals.values())
+        return sum(size for size in sizes if size <= limits.MAX_INLINE_TOTALS_BYTES)
+
+    def require_totals(self, charges: Mapping[str, Charge]) -> None:
+        """Only an admitted query needs its totals, so a request without them gets every refusal."""
+        request = self._request
+        uploaded_sizes = request.upload.sizes_bytes if request.upload else {}
+        for query, charge in charges.items():
+            if uploaded_sizes.get(query, len(request.totals[query])) != charge.value_count * VALUE_SIZE_BYTES:
+                raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
+        needed = {query: charge for query, charge in charges.items() if query in uploaded_sizes}
+        if not needed.items() <= {query: charge for query, (charge, _) in self._uploaded.items()}.items():
+            raise MissingTotalsError(needed)
+
+    def select_unbuilt(self, charges: Mapping[str, Charge]) -> dict[str, Charge]:
+        built = {query: charge for query, (charge, _) in self._payloads.items()}
+        return {query: charge for query, charge in charges.items() if built.get(query) != charge}
+
+    def get_payload(self, query: str) -> bytes | PayloadFile:
+        return self._payloads[query][1]
+
+    async def build_payloads(self, ledger: SiteLedger, charges: Mapping[str, Charge]) -> None:
+        """Build all of them or none. A failure leaves files that no entry names, which are never sent."""
+        file_queries = [query for query, charge in charges.items() if is_stored_as_file(ledger, charge)]
+        if file_queries:
+            await self._log.require_space(sum(charges[query].payload_size_bytes for query in file_queries))
+        contents = await self._add_noise(charges)
+        files = {query: await self._store_file(memoryview(contents.pop(query))) for query in file_queries}
+        if files:
+            await self._log.replicate_files(list(files.values()))
+        for query, charge in charges.items():
+            self._payloads[query] = charge, files.get(query) or bytes(contents[query])
+
+    def release_files(self) -> None:
+        """Let the files be deleted, unless an entry names them."""
+        self._file_holds.close()
+
+    async def _add_noise(self, charges: Mapping[str, Charge]) -> dict[str, bytes | memoryview]:
+        totals, upload = self._request.totals, self._request.upload
+        uploaded = {
+            query: self._uploaded[query][1] for query in charges if upload and query in upload.sizes_bytes
+        }
+        inline_charges = {query: charge for query, charge in charges.items() if query not in uploaded}
+
+        def noise_inline_totals() -> dict[str, bytes]:
+            return {
+                query: add_noise(self._sampler, totals[query], charge.grid_sigma, charge.encoding)
+                for query, charge in inline_charges.items()
+            }
+
+        if sum(charge.value_count for charge in inline_charges.values()) <= _MAX_INLINE_VALUE_COUNT:
+            return {**uploaded, **noise_inline_totals()}
+        return {**uploaded, **await self._log.environment.run_in_worker(noise_inline_totals)}
+
+    async def _store_file(self, content: memoryview) -> PayloadFile:
+        run_in_worker = self._log.environment.run_in_worker
+        chunk_digests, digest = await asyncio.gather(
+            run_in_worker(functools.partial(compute_chunk_digests, content)),
+            run_in_worker(lambda: hashlib.sha256(content).hexdigest()),
+        )
+        file = PayloadFile(size_bytes=len(content), chunk_digests=chunk_digests, sha256=digest)
+        self._file_holds.enter_context(self._log.payloads.hold_files([file]))
+        if missing := await self._log.payloads.write_verified_chunks(file, 0, cast(bytes, content)):
+            raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
+        return file
