@@ -157,13 +157,15 @@ class FileQuorum:
     def compute_own_sizes(self, key: str, heads: Heads) -> Sizes:
         """Return this replica's complete size for each of `heads`, or 0 if it lacks that tree."""
         self._quorum.log.require_loaded()
-        store, sizes = self._store, []
+        store, sizes, own_heads = self._store, [], self._store.get_snapshot(key).heads
         for head in heads:
             mirror = store.find_mirror(head.origin)
-            if (
-                mirror
-                and head.size <= mirror.ledger.size
-                and head.root == store.segments.compute_root(mirror, head.size)
+            if mirror and (
+                head in own_heads
+                or (
+                    head.size <= mirror.ledger.size
+                    and head.root == store.segments.compute_root(mirror, head.size)
+                )
             ):
                 rows = store.files.list_missing_rows(key, mirror.generation)
                 sizes.append(min(head.size, rows[0].leaf_index) if rows else head.size)

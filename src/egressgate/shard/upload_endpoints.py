@@ -15,6 +15,7 @@ from egressgate.shard.mirror_heads import MirrorHeads
 from egressgate.shard.payload_stores import WriteGrant
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS
 from egressgate.shard.replica import ShardReplica
+from egressgate.shard.segments import LoggedFile, Mirror
 from egressgate.shard.site_access import SiteAccess
 from egressgate.shard.timing import COPY_WAIT_SECONDS
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
@@ -85,8 +86,10 @@ class UploadEndpoints:
         read = await self._access.authorize_read(delivery, signer, confirms_signer=False)
         if not read.is_replica:
             raise AuthorizationError("only a replica of the log may deliver chunks")
-        logged = self._store.segments.find_file(read.mirror, delivery.index, delivery.file_index)
-        if read.mirror is None or logged is None:
+        if (
+            read.mirror is None
+            or (logged := self._find_file(read.snapshot.key, read.mirror, delivery)) is None
+        ):
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
         key, file = logged.key, logged.file
         if logged.is_erased or not read.snapshot.is_file_needed(*position):
@@ -105,6 +108,14 @@ class UploadEndpoints:
             return grant
         missing = await self._writes.list_missing_chunks(key, position, file)
         return await self._build_reply(key, delivery, signer, missing, send_heartbeat)
+
+    def _find_file(self, key: str, mirror: Mirror, delivery: ChunkDelivery) -> LoggedFile | None:
+        """The index of missing files spares a usual upload the decoding of its leaf's record."""
+        self._replica.log.require_loaded()
+        row = self._store.files.find_missing_row(key, (delivery.generation, delivery.index))
+        if row is not None and delivery.index < mirror.ledger.size and delivery.file_index < len(row.files):
+            return LoggedFile(key, delivery.generation, delivery.index, row.files[delivery.file_index])
+        return self._store.segments.find_file(mirror, delivery.index, delivery.file_index)
 
     async def _accept_upload(self, report: calls.WrittenUpload, call: Request) -> calls.UploadDecision:
         upload, grant = report.upload, report.written.grant

@@ -336,6 +336,17 @@ async def test_slow_link_between_replicas_slows_the_uploads_and_carries_each_byt
 
 
 @simulate_vendor(site_count=1)
+async def test_scrub_fetches_no_chunk_during_an_upload(vendor):
+    await asyncio.sleep(2)  # The search for missing files that follows each start has ended.
+    site, index = await deliver_entry(vendor)
+    with mock.patch.object(PeerFiles, "fetch_file") as fetch_file:
+        for start in range(CHUNK_COUNT):
+            await send_range(vendor, site, index, range(start, start + 1))
+            await asyncio.sleep(2 * SCRUB_INTERVAL_SECONDS / CHUNK_COUNT)
+    fetch_file.assert_not_called()
+
+
+@simulate_vendor(site_count=1)
 async def test_replica_that_was_down_copies_through_its_workers(vendor):
     (host := vendor.shards[0][2]).kill_process()
     index = await deliver_wide_night(vendor)
