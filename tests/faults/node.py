@@ -170,11 +170,17 @@ class _FaultyDirectory:
         self._injector.take_step("write to a payload file", can_fail=True)
         await self._directory.write_range(name, offset, data)
 
-    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+    def create_file(self, name: str) -> bool:
+        self._mark_unsynced(name)
+        self._injector.take_step("create a payload file", can_fail=True)
+        return self._directory.create_file(name)
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview, needs_sync: bool) -> None:
         await self._injector.wait_while_writes_are_held()
-        await self._directory.write_existing_range(name, offset, data[: len(data) // 2])
+        await self._directory.write_existing_range(name, offset, data[: len(data) // 2], False)
         self._injector.take_step("a worker's write to a payload file", can_fail=True)
-        await self._directory.write_existing_range(name, offset, data)
+        write = functools.partial(self._directory.write_existing_range, name, offset, data, needs_sync)
+        await (self._run_sync("a payload file", write) if needs_sync else write())
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         await self._run_sync("a payload file", functools.partial(self._directory.sync_file, name, size_bytes))

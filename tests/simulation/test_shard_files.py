@@ -53,12 +53,14 @@ async def deliver_with_power_loss(operation_name: str, call_index: int, *, is_be
             await asyncio.Event().wait()
 
     with mock.patch.object(FakeDirectory, operation_name, run_operation):
+        # A worker syncs a file that it writes whole, and the state process any other.
+        schedule.range_length = 2 if operation_name == "sync_file" else schedule.range_length
         await schedule.complete_mirror(schedule.branch.sizes[0])
     return next(call_indexes) > call_index
 
 
 @pytest.mark.parametrize("is_before", [True, False])
-@pytest.mark.parametrize("operation_name", ["write_range", "write_existing_range", "sync_file", "sync_names"])
+@pytest.mark.parametrize("operation_name", ["write_existing_range", "sync_file", "sync_names"])
 def test_delivery_survives_power_loss_at_each_file_operation(operation_name: str, is_before: bool) -> None:
     call_index = 0
     with use_small_chunks():

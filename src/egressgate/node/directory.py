@@ -53,7 +53,7 @@ class LocalDirectory:
 
         return await self._pool.run_job(read_in_thread)
 
-    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+    async def write_range(self, name: str, offset: int, data: bytes | memoryview) -> None:
         def write_in_thread() -> None:
             descriptor = self._open_for_writing(name)
             try:
@@ -63,12 +63,21 @@ class LocalDirectory:
 
         await self._pool.run_job(write_in_thread)
 
-    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+    def create_file(self, name: str) -> bool:
+        try:
+            os.close(self._open_for_writing(name, os.O_EXCL))
+        except FileExistsError:
+            return False
+        return True
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview, needs_sync: bool) -> None:
         def write_in_thread() -> None:
             descriptor = os.open(self._prefix + name, os.O_WRONLY)
             try:
                 written_bytes = _write_whole_pages(descriptor, offset, data)
                 _write_all(descriptor, offset + written_bytes, data[written_bytes:])
+                if needs_sync:
+                    _sync_content(descriptor)
             finally:
                 os.close(descriptor)
 
@@ -79,11 +88,7 @@ class LocalDirectory:
             descriptor = self._open_for_writing(name)
             try:
                 os.ftruncate(descriptor, size_bytes)
-                os.fdatasync(descriptor)
-            except OSError:
-                # The unwritten pages are now marked clean. No later read may return them as stored.
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-                raise
+                _sync_content(descriptor)
             finally:
                 os.close(descriptor)
 
@@ -99,13 +104,13 @@ class LocalDirectory:
     async def sync_names(self) -> None:
         await self._pool.run_job(self._sync_names)
 
-    def _open_for_writing(self, name: str) -> int:
+    def _open_for_writing(self, name: str, flags: int = 0) -> int:
         with contextlib.suppress(FileNotFoundError):
-            return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT, 0o600)
+            return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT | flags, 0o600)
         with contextlib.suppress(FileExistsError):
             os.mkdir(self._prefix, 0o700)
             self._has_inherited_names, self._needs_parent_sync = False, True
-        return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT, 0o600)
+        return os.open(self._prefix + name, os.O_WRONLY | os.O_CREAT | flags, 0o600)
 
     def _sync_names(self) -> None:
         with contextlib.suppress(FileNotFoundError):  # No file was ever written.
@@ -113,6 +118,15 @@ class LocalDirectory:
             if self._needs_parent_sync:
                 sync_directory(self._path.parent)
             self._has_inherited_names = self._needs_parent_sync = False
+
+
+def _sync_content(descriptor: int) -> None:
+    try:
+        os.fdatasync(descriptor)
+    except OSError:
+        # The unwritten pages are now marked clean. No later read may return them as stored.
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        raise
 
 
 def _write_all(descriptor: int, offset: int, data: memoryview) -> None:

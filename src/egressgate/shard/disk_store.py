@@ -20,14 +20,15 @@ def compute_directory_name(key: str) -> str:
 
 
 class DiskRangeStore:
-    """Implements `RangeStore`."""
+    """Implements `RangeStore`. A write of a whole file also syncs it, so that the state process need not."""
 
     def __init__(self, open_directory: Callable[[str], Directory]) -> None:
         self._open_directory = open_directory
 
     async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> None:
         directory = self._open_directory(compute_directory_name(grant.key))
-        await directory.write_existing_range(grant.file.name + PARTIAL_SUFFIX, start * CHUNK_SIZE_BYTES, data)
+        name, is_whole = grant.file.name + PARTIAL_SUFFIX, len(data) == grant.file.size_bytes
+        await directory.write_existing_range(name, start * CHUNK_SIZE_BYTES, data, is_whole)
 
     async def read_range(self, key: str, file: PayloadFile, chunks: range) -> bytes:
         directory, offsets = self._open_directory(compute_directory_name(key)), file.locate_chunks(chunks)
@@ -44,6 +45,7 @@ class DiskUploadRegistry(PayloadStore):
         super().__init__(environment, directory_name, write_failure)
         self._environment = environment
         self._upload_ids: dict[str, int] = {}  # By file name.
+        self._last_upload_id = 0
 
     def has_accepted_chunks(self, file: PayloadFile, chunks: range) -> bool:
         return self._missing_chunks.get(file.name, set(chunks)).isdisjoint(chunks)
@@ -59,12 +61,23 @@ class DiskUploadRegistry(PayloadStore):
         return await self._run_write(self._accept_locked_chunks(file, upload_id, chunks), lock)
 
     async def _open_locked_upload(self, file: PayloadFile) -> int | None:
-        if not (missing := await self._write_locked_file(file, 0, b"")):
+        name = file.name
+        is_new = not (
+            name in self._missing_chunks
+            or name in self.erased_names
+            or self._directory.get_size_bytes(name) is not None
+        )
+        if is_new and self.has_space(file.size_bytes) and self._directory.create_file(name + PARTIAL_SUFFIX):
+            self._upload_ids.pop(name, None)
+            self._missing_chunks[name] = set(range(file.chunk_count))
+        elif not (missing := await self._write_locked_file(file, 0, b"")):
             return None
-        if (name := file.name) not in self._upload_ids:
+        elif name not in self._upload_ids:
             self._require_space(file, len(missing))
-            await self._directory.write_range(name + PARTIAL_SUFFIX, 0, b"")
-            self._upload_ids[name] = self._environment.random.getrandbits(62)
+            self._directory.create_file(name + PARTIAL_SUFFIX)
+        if name not in self._upload_ids:
+            self._last_upload_id = (self._last_upload_id or self._environment.random.getrandbits(62)) + 1
+            self._upload_ids[name] = self._last_upload_id
         return self._upload_ids[name]
 
     async def _accept_locked_chunks(
@@ -80,7 +93,8 @@ class DiskUploadRegistry(PayloadStore):
             del self._missing_chunks[name]
             if self._directory.get_size_bytes(name + PARTIAL_SUFFIX) == file.size_bytes:
                 # The workers have verified each chunk, so the file is not read again.
-                await self._directory.sync_file(name + PARTIAL_SUFFIX, file.size_bytes)
+                if len(chunks) < file.chunk_count:
+                    await self._directory.sync_file(name + PARTIAL_SUFFIX, file.size_bytes)
                 self._record_readability(file, is_readable=True)
                 await self._rename_partial_file(name)
                 return []

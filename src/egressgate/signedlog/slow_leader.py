@@ -64,13 +64,16 @@ class MonitoredDirectory:
         with self._monitor.track_work(size_bytes):
             return await self._directory.read_range(name, offset, size_bytes)
 
-    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+    async def write_range(self, name: str, offset: int, data: bytes | memoryview) -> None:
         with self._monitor.track_work(len(data)):
             await self._directory.write_range(name, offset, data)
 
-    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+    def create_file(self, name: str) -> bool:
+        return self._directory.create_file(name)
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview, needs_sync: bool) -> None:
         with self._monitor.track_work(len(data)):
-            await self._directory.write_existing_range(name, offset, data)
+            await self._directory.write_existing_range(name, offset, data, needs_sync)
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         with self._monitor.track_work(size_bytes):

@@ -45,11 +45,17 @@ class Directory(Protocol):
     async def read_range(self, name: str, offset: int, size_bytes: int) -> bytes:
         """Like `File.read`. An absent file is empty."""
 
-    async def write_range(self, name: str, offset: int, data: bytes) -> None:
+    async def write_range(self, name: str, offset: int, data: bytes | memoryview) -> None:
         """Write at any offset. It creates the file and the directory if they are absent."""
 
-    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
-        """Like `write_range`, but raise `FileNotFoundError` if the file is absent."""
+    def create_file(self, name: str) -> bool:
+        """Create an empty file, and the directory if that is absent. Return False if the file exists."""
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview, needs_sync: bool) -> None:
+        """Like `write_range`, but raise `FileNotFoundError` if the file is absent.
+
+        With `needs_sync`, also make the file's content durable.
+        """
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         """Truncate the file to `size_bytes`, and make its content durable."""

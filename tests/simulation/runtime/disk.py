@@ -163,7 +163,14 @@ class FakeDirectory:
             file.truncate(offset + len(data))
         file.overwrite(offset, data)
 
-    async def write_existing_range(self, name: str, offset: int, data: memoryview) -> None:
+    def create_file(self, name: str) -> bool:
+        is_absent = self._prefix + name not in self._drive.files
+        if is_absent and self._drive.is_full:
+            raise OSError(errno.ENOSPC, "simulated full disk")
+        self._open_file(name)
+        return is_absent
+
+    async def write_existing_range(self, name: str, offset: int, data: memoryview, needs_sync: bool) -> None:
         """A process can be paused between opening the file and writing to it."""
         await asyncio.sleep(0)
         if (stored := self._drive.files.get(path := self._prefix + name)) is None:
@@ -172,11 +179,13 @@ class FakeDirectory:
         if self._drive.is_full:
             raise OSError(errno.ENOSPC, "simulated full disk")
         file, end = FakeFile(self._disk, path, stored), offset + len(data)
-        if stored.content[offset:end] == stored.durable[offset:end] == data and not stored.unreadable_offsets:
-            return  # No power loss can tear a write of the same bytes.
-        if file.get_size_bytes() < end:
-            file.truncate(end)
-        file.overwrite(offset, data)
+        # No power loss can tear a write of the same bytes.
+        if not stored.content[offset:end] == stored.durable[offset:end] == data or stored.unreadable_offsets:
+            if file.get_size_bytes() < end:
+                file.truncate(end)
+            file.overwrite(offset, data)
+        if needs_sync:
+            await file.sync()
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         file = self._open_file(name)

@@ -36,6 +36,7 @@ class FileSchedule:
         self._domain = create_shard_domain(self.shard.hosts)
         self._domain.has_recovered = lambda _: False  # So `lost_hosts` has each member that ever lost data.
         self._nemesis = Nemesis(self.shard.world, [self._domain])
+        self.range_length = 3  # In `complete_mirror`. Each file has three chunks.
         self._counts: Counter[str] = Counter()
         self._size = self._sent_size = self._receipted_size = 0
         log, checkpoints, self._files = (
@@ -82,7 +83,9 @@ class FileSchedule:
                     break
                 for index in head.missing_indexes:
                     require(index in self._files, "lost-file-awaited", f"the shard asks for file {index}")
-                    await self.send_chunks(0, index, range(self._files[index][0].chunk_count))
+                    chunks = range(self._files[index][0].chunk_count)
+                    for start in chunks[:: self.range_length]:
+                        await self.send_chunks(0, index, chunks[start : start + self.range_length])
             await asyncio.sleep(0.2)
         require(self._receipted_size == size, "P7-not-stored", f"the receipts end at {self._receipted_size}")
         for _ in range(120):

@@ -282,9 +282,11 @@ def test_write_to_an_existing_file_has_any_offset_and_size_and_creates_no_file(
 
     async def write_and_read():
         with pytest.raises(FileNotFoundError):
-            await directory.write_existing_range("file", offset, memoryview(data))
-        await directory.write_range("file", 0, b"")
-        await directory.write_existing_range("file", offset, memoryview(data))
+            await directory.write_existing_range("file", offset, memoryview(data), False)
+        assert directory.create_file("file")
+        with mock.patch.object(os, "fdatasync") as sync_content:
+            await directory.write_existing_range("file", offset, memoryview(data), needs_sync=not offset)
+        assert sync_content.call_count == (not offset) and not directory.create_file("file")
         return await directory.read_range("file", 0, 2**23)
 
     with mock.patch.object(fcntl, "fcntl", refuse_direct_flag):
