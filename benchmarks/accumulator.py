@@ -40,6 +40,8 @@ WINDOW = datetime.date(2027, 1, 3)
 CLIP_NORM = 2.0**20  # No gradient is clipped, so NumPy's totals do not depend on its order of additions.
 VARIANT_COUNT = 2
 
+_OPEN_CLIENTS: list[AccumulatorClient] = []  # A relay can be measured only while its connection lasts.
+
 
 class TrainerRun(NamedTuple):
     start_time: float
@@ -75,7 +77,7 @@ def run_trainer(arguments: argparse.Namespace, trainer_file: Path, barrier: Any,
                 for (name, shape), array in zip(shapes.items(), arrays, strict=True)
             }
         )
-    client = AccumulatorClient(trainer_file, WINDOW)
+    _OPEN_CLIENTS.append(client := AccumulatorClient(trainer_file, WINDOW))
     units = client.find_missing_units(range(index, arguments.units, arguments.trainers))
     barrier.wait()
     start_time, start_cpu_seconds = time.monotonic(), time.process_time()
@@ -84,26 +86,40 @@ def run_trainer(arguments: argparse.Namespace, trainer_file: Path, barrier: Any,
     return TrainerRun(start_time, time.monotonic(), time.process_time() - start_cpu_seconds)
 
 
+def list_process_tree(process_id: int) -> list[Path]:
+    """The accumulator has a child, which has a relay for each connection."""
+    paths = Path(f"/proc/{process_id}/task").glob("*/children")
+    child_ids = [int(text) for path in paths for text in path.read_text().split()]
+    return [
+        Path(f"/proc/{process_id}"),
+        *(path for child_id in child_ids for path in list_process_tree(child_id)),
+    ]
+
+
 def read_cpu_seconds(process_id: int) -> float:
-    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    rows = [(path / "stat").read_text().rpartition(")")[2].split() for path in list_process_tree(process_id)]
+    return sum(int(fields[11]) + int(fields[12]) for fields in rows) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_mib(process_id: int) -> float:
-    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]) / 1024
+    """Pages that the processes share count for each."""
+    texts = [(path / "status").read_text() for path in list_process_tree(process_id)]
+    return sum(int(re.findall(r"VmHWM:\s*(\d+)", text)[0]) for text in texts) / 1024
 
 
 def measure_rows(arguments: argparse.Namespace, trainer_file: Path, process_id: int) -> None:
     context = multiprocessing.get_context("spawn")
     with context.Manager() as manager, ProcessPoolExecutor(arguments.trainers, context) as executor:
-        barrier, start_cpu_seconds = manager.Barrier(arguments.trainers), read_cpu_seconds(process_id)
+        barrier = manager.Barrier(arguments.trainers)
+        start_cpu_seconds = read_cpu_seconds(process_id)
         futures = [
             executor.submit(run_trainer, arguments, trainer_file, barrier, index)
             for index in range(arguments.trainers)
         ]
         runs = [future.result() for future in futures]
+        cpu_seconds = read_cpu_seconds(process_id) - start_cpu_seconds
+        print(f"The accumulator's peak with its relays: {read_peak_mib(process_id):,.0f} MiB")
     seconds = max(run.end_time for run in runs) - min(run.start_time for run in runs)
-    cpu_seconds = read_cpu_seconds(process_id) - start_cpu_seconds
     print(
         f"CPU ms for each contract: {1000 * cpu_seconds / arguments.units:.1f} in the accumulator, "
         f"{1000 * sum(run.cpu_seconds for run in runs) / arguments.units:.1f} in a trainer"
@@ -174,9 +190,10 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
                     0, own_cores if arguments.shared_cores else cores[: -arguments.cores] or cores
                 )
                 wait_for_accumulator(client := AccumulatorClient(setup.trainer_config, WINDOW), process)
+                client.close()
                 measure_rows(arguments, setup.trainer_config, process.pid)
                 measure_flushes(arguments, client)
-                print(f"The accumulator's peak: {read_peak_mib(process.pid):,.0f} MiB")
+                print(f"Its peak after the flushes: {read_peak_mib(process.pid):,.0f} MiB")
             finally:
                 process.kill()
         check_totals(arguments, plan, location, setup.releaser_config)

@@ -1,9 +1,15 @@
 """Trainers stream rows to a running accumulator, and the releaser reads its summed part."""
 
+import contextlib
 import datetime
+import http.client
+import os
 import shutil
 import signal
+import threading
 import tomllib
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -14,9 +20,12 @@ from safetensors.numpy import load_file
 from egressgate.errors import AuthorizationError, ConflictError, InputError, UnavailableError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import AccumulatorClient, OutcomeWriter, seal_outcomes
+from egressgate.releaser.accumulator.config import TrainerConfig
 from egressgate.releaser.options import SummedTables
 from egressgate.releaser.parts.tensor_cells import TensorValues
 from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.transport.config import load_config
+from egressgate.transport.tls import create_client_context
 from tests.support.accumulator import (
     PLAN,
     SHAPES,
@@ -339,6 +348,73 @@ def test_certificates_of_a_trainer_and_of_other_roles_are_not_interchangeable(si
             expected_exit_code=2,
         )
         assert result.json["error"]["code"] == "forbidden"
+
+
+def list_child_ids(process_id):
+    paths = Path(f"/proc/{process_id}/task").glob("*/children")
+    return [int(text) for path in paths for text in path.read_text().split()]
+
+
+def test_client_survives_reloads_and_killed_relays_and_no_relay_outlives_the_accumulator(site):
+    def is_running(process_id):
+        with contextlib.suppress(OSError):
+            return " Z " not in Path(f"/proc/{process_id}/stat").read_text()
+
+    window = choose_window()
+    with site.run_accumulator() as accumulator, accumulator.create_client(window) as client:
+        assert client.add_row(create_row(0))
+        accumulator.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: accumulator.monitor.list_messages("reloaded certificates"))
+        assert client.add_row(create_row(1))
+        [parent_id] = list_child_ids(accumulator.process.pid)
+        os.killpg(parent_id, signal.SIGKILL)
+        assert client.add_row(create_row(2))
+        client.flush()
+        [parent_id] = list_child_ids(accumulator.process.pid)
+        process_ids = [parent_id, *list_child_ids(parent_id)]
+        accumulator.kill_process()
+        wait_until(lambda: not any(map(is_running, process_ids)), 20)
+    site.seal_day(window)
+    assert site.read_totals(window).payloads == compute_file_payloads(map(create_row, range(3)))
+
+
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_row_whose_connection_breaks_counts_once_and_as_its_own(site, accumulator, is_delivered):
+    def break_once(connection, method, path, body, headers):
+        if not is_broken.is_set():
+            is_broken.set()
+            send_request(connection, method, path, body if is_delivered else body[:-1], headers)
+            if is_delivered:
+                connection.getresponse().read()
+            raise ConnectionResetError
+        send_request(connection, method, path, body, headers)
+
+    window, send_request, is_broken = choose_window(), http.client.HTTPSConnection.request, threading.Event()
+    with accumulator.create_client(window) as client:
+        client.find_missing_units(["c-0"])
+        with mock.patch.object(http.client.HTTPSConnection, "request", break_once):
+            assert client.add_row(create_row(0)) and is_broken.is_set()
+    site.seal_day(window)
+    assert site.read_totals(window).payloads == compute_file_payloads([create_row(0)])
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "headers", "status"),
+    [
+        ("/v1/other", b"", {}, 404),
+        ("/v1/add-row", b"\xc1", {}, 400),
+        ("/v1/add-row", b"", {"content-length": "-1"}, 400),
+        ("/v1/flush", b"", {"egressgate-message-bytes": "5"}, 400),
+        ("/v1/flush", b"", {"egressgate-message-bytes": str(2**40)}, 400),
+        ("/v1/flush", b"\x81\xa6sum_id\xa1a", {}, 410),
+    ],
+)
+def test_malformed_request_gets_an_error(accumulator, path, body, headers, status):
+    config = load_config(accumulator.trainer_file, TrainerConfig)
+    connection = http.client.HTTPSConnection(*config.get_address(), context=create_client_context(config.tls))
+    with contextlib.closing(connection):
+        connection.request("POST", path, body, headers)
+        assert connection.getresponse().status == status
 
 
 def test_unknown_table_is_refused(accumulator):

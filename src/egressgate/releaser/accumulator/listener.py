@@ -1,158 +1,166 @@
-"""An HTTPS server with one thread for each connection, which decrypts a row straight into its buffer.
-
-The nodes' own server would decrypt every trainer's rows on one core (journal/accumulator.md).
-"""
+"""Accepts trainers' connections, and serves each on a thread, behind a relay that ends its TLS."""
 
 import logging
+import os
+import signal
 import socket
 import socketserver
-import ssl
+import subprocess
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler
 from typing import Any
 
 import msgspec
 
-from egressgate.errors import AuthorizationError, InputError
-from egressgate.releaser.accumulator.config import TRAINER_ROLE
-from egressgate.releaser.accumulator.messages import (
-    MAX_MESSAGE_SIZE_BYTES,
-    MESSAGE_SIZE_HEADER,
-    OutdatedSumError,
-)
+from egressgate.errors import InputError
+from egressgate.releaser.accumulator import relay
+from egressgate.releaser.accumulator.messages import MAX_MESSAGE_SIZE_BYTES, OutdatedSumError
+from egressgate.releaser.accumulator.relay import REPLY_HEAD, REQUEST_HEAD, receive_bytes, receive_data
 from egressgate.releaser.accumulator.service import AccumulatorService
-from egressgate.releaser.accumulator.timing import CONNECTION_TIMEOUT_SECONDS
 from egressgate.transport.config import TlsConfig, parse_address
-from egressgate.transport.error_body import encode_error, encode_exception
+from egressgate.transport.error_body import encode_exception
 from egressgate.transport.interfaces import Response
-from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
-from egressgate.transport.tls import create_server_context, parse_peer_certificate
+from egressgate.transport.tls import create_server_context
 
-_MAX_CONNECTION_COUNT = 1024
+_MAX_CONNECTION_COUNT = 256  # Each has a process. A further trainer waits in the listening socket's queue.
 _DISCARD_SIZE_BYTES = 2**18
+_RELAY_BUFFER_SIZE_BYTES = 2**20  # The kernel may grant less.
 
 logger = logging.getLogger(__name__)
 
 
+class _RelayParent:
+    """The process that forks the relays. Any thread may call its methods."""
+
+    def __init__(self, tls: TlsConfig) -> None:
+        self._tls, self._lock = tls, threading.RLock()
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def restart_process(self) -> None:
+        """End every connection, whose trainer then repeats its request. An invalid certificate ends none."""
+        with self._lock:
+            create_server_context(self._tls, require_client_certificate=True)
+            self.stop_process()
+            self._control, own_end = socket.socketpair()
+            with own_end:
+                arguments = [
+                    "-P",
+                    "-m",
+                    relay.__name__,
+                    msgspec.json.encode(self._tls, enc_hook=str).decode(),
+                ]
+                self._process = subprocess.Popen(
+                    [sys.executable, *arguments], stdin=own_end.fileno(), process_group=0
+                )
+
+    def stop_process(self) -> None:
+        with self._lock:
+            if self._process is not None:
+                if self._process.poll() is None:
+                    os.killpg(self._process.pid, signal.SIGKILL)
+                self._process.wait()
+                self._control.close()
+
+    def start_relay(self, trainer: socket.socket) -> socket.socket:
+        """Return the connection on which the requests of `trainer` arrive."""
+        connection, relay_end = socket.socketpair()
+        relay_end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _RELAY_BUFFER_SIZE_BYTES)
+        with relay_end, self._lock:
+            if self._process is None or self._process.poll() is not None:
+                self.restart_process()
+            socket.send_fds(self._control, [b"\0"], [trainer.fileno(), relay_end.fileno()])
+        return connection
+
+
 class TrainerListener(socketserver.ThreadingTCPServer):
     allow_reuse_address = daemon_threads = True
-    request_queue_size = _MAX_CONNECTION_COUNT
+    request_queue_size = 1024
 
     def __init__(self, address: str, tls: TlsConfig, service: AccumulatorService) -> None:
-        self.service, self._tls = service, tls
+        self._service, self._relays = service, _RelayParent(tls)
         self._connection_slots = threading.BoundedSemaphore(_MAX_CONNECTION_COUNT)
-        self.reload_certificates()
         try:
             self.address_family, *_, socket_address = socket.getaddrinfo(*parse_address(address))[0]
-            super().__init__(socket_address, _TrainerHandler)  # type: ignore[arg-type]
+            super().__init__(socket_address, socketserver.BaseRequestHandler)  # type: ignore[arg-type]
         except OSError as error:
             raise InputError(f"cannot listen on {address}: {error.strerror}") from None
 
     def reload_certificates(self) -> None:
         """Raises InputError, and keeps the previous ones, if a file is invalid."""
-        self.context = create_server_context(self._tls, require_client_certificate=True)
+        self._relays.restart_process()
 
     @contextmanager
     def serve_connections(self) -> Iterator[None]:
         with self:
+            self._relays.restart_process()
             threading.Thread(target=self.serve_forever, args=(POLL_INTERVAL_SECONDS,), daemon=True).start()
             try:
                 yield
             finally:
                 self.shutdown()
+                self._relays.stop_process()
+
+    def get_request(self) -> tuple[socket.socket, Any]:
+        """Accept no connection without a slot. The caller ignores an OSError, and polls again."""
+        if not self._connection_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
+            raise BlockingIOError
+        try:
+            return super().get_request()
+        except OSError:
+            self._connection_slots.release()
+            raise
+
+    def shutdown_request(self, request: Any) -> None:
+        request.close()
+        self._connection_slots.release()
 
     def finish_request(self, request: Any, client_address: Any) -> None:
-        """This runs on the connection's thread, so a slow handshake delays no other."""
-        if self._connection_slots.acquire(blocking=False):
-            try:
-                request.settimeout(CONNECTION_TIMEOUT_SECONDS)
-                with self.context.wrap_socket(request, server_side=True) as connection:
-                    super().finish_request(connection, client_address)
-            finally:
-                self._connection_slots.release()
+        with suppress(ConnectionError, _BrokenRequestError), self._relays.start_relay(request) as connection:
+            request.close()
+            while True:
+                path_size_bytes, *sizes = REQUEST_HEAD.unpack(receive_bytes(connection, REQUEST_HEAD.size))
+                if not (path := receive_bytes(connection, path_size_bytes).decode()):
+                    reason = receive_bytes(connection, sizes[0]).decode()
+                    logger.warning("refused the certificate of %s: %s", client_address[0], reason)
+                    return
+                response = self._serve_request(connection, path, *sizes)
+                connection.sendall(REPLY_HEAD.pack(response.status, len(response.body)) + response.body)
 
     def handle_error(self, request: Any, client_address: Any) -> None:
-        if isinstance(error := sys.exception(), ssl.SSLCertVerificationError):
-            logger.warning("refused the certificate of %s: %s", client_address[0], error.verify_message)
-        elif not isinstance(error, OSError):
-            logger.exception("the connection of %s failed", client_address[0])
+        logger.exception("the connection of %s failed", client_address[0])
 
+    def _serve_request(
+        self, connection: socket.socket, path: str, message_size_bytes: int, unread_size_bytes: int
+    ) -> Response:
+        def read_data(output: memoryview) -> None:
+            nonlocal unread_size_bytes
+            if len(output) > unread_size_bytes:
+                raise InputError("the body is shorter than its message and its cells")
+            try:
+                unread_size_bytes -= len(receive_data(connection, output))
+            except OSError:
+                raise _BrokenRequestError from None
 
-class _BrokenRequestError(BaseException):
-    """The connection ended or timed out inside a body. No handler of the service's errors catches it."""
-
-
-class _TrainerHandler(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-    wbufsize = -1  # A reply's head and body leave together.
-    server: TrainerListener
-
-    def log_message(self, format: str, *args: Any) -> None:
-        """A request line is the client's text."""
-
-    def do_POST(self) -> None:
-        size_text = self.headers.get("content-length", "")
-        message_size_text = self.headers.get(MESSAGE_SIZE_HEADER, size_text)
-        if not all(text.isdecimal() and len(text) < 20 for text in (size_text, message_size_text)):
-            self.close_connection = True
-            self._send_response(encode_error(InputError("the request needs a valid Content-Length")))
-            return
-        self._unread_size_bytes = int(size_text)
         try:
-            response = self._handle_request(int(message_size_text))
-            # A client reads the reply only once it has sent the whole body.
-            while self._unread_size_bytes:
-                self._read_data(memoryview(bytearray(min(self._unread_size_bytes, _DISCARD_SIZE_BYTES))))
-        except _BrokenRequestError:
-            self.close_connection = True
-            return
-        # After a reload, the client's next connection meets the new authorities.
-        self.close_connection |= self.connection.context is not self.server.context
-        self._send_response(response)
-
-    def _handle_request(self, message_size_bytes: int) -> Response:
-        try:
-            identity = parse_peer_certificate(self.connection.getpeercert())
-            if identity is None or identity.role != TRAINER_ROLE:
-                raise AuthorizationError(f"the request needs a certificate with role {TRAINER_ROLE}")
             if message_size_bytes > MAX_MESSAGE_SIZE_BYTES:
                 raise InputError(f"the message exceeds the limit of {MAX_MESSAGE_SIZE_BYTES:,} bytes")
-            self._read_data(message := memoryview(bytearray(message_size_bytes)))
-            reply = self.server.service.handle_request(self.path, bytes(message), self._read_data)
-            return Response(
-                HTTPStatus.OK, msgspec.msgpack.encode(reply), {"content-type": MSGPACK_CONTENT_TYPE}
-            )
+            read_data(message := memoryview(bytearray(message_size_bytes)))
+            reply = self._service.handle_request(path, bytes(message), read_data)
+            response = Response(HTTPStatus.OK, msgspec.msgpack.encode(reply), {})
         except OutdatedSumError:
-            return Response(HTTPStatus.GONE, b"", {})
+            response = Response(HTTPStatus.GONE, b"", {})
+        except _BrokenRequestError:
+            raise
         except Exception as error:
-            return encode_exception(error)
+            response = encode_exception(error)
+        while unread_size_bytes:
+            read_data(memoryview(bytearray(min(unread_size_bytes, _DISCARD_SIZE_BYTES))))
+        return response
 
-    def _read_data(self, output: memoryview) -> None:
-        if len(output) > self._unread_size_bytes:
-            raise InputError("the body is shorter than its message and its cells")
-        try:
-            # This empties the buffer of `rfile`, whose further layers would hold the GIL for each TLS record.
-            head = self.rfile.read1(min(len(output), _DISCARD_SIZE_BYTES))
-            output[: (offset := len(head))] = head
-            read_record, size_bytes = self.connection.read, len(output)
-            while offset < size_bytes:
-                if not (read_size_bytes := read_record(size_bytes - offset, output[offset:])):
-                    raise _BrokenRequestError
-                offset += read_size_bytes
-        except OSError:
-            raise _BrokenRequestError from None
-        self._unread_size_bytes -= len(output)
 
-    def _send_response(self, response: Response) -> None:
-        self.send_response_only(response.status)
-        headers = {**response.headers, "content-length": str(len(response.body))}
-        for name, value in (headers | ({"connection": "close"} if self.close_connection else {})).items():
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(response.body)
+class _BrokenRequestError(Exception):
+    """The connection ended or timed out inside a body."""

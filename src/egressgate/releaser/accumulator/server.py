@@ -55,17 +55,18 @@ async def _serve_trainers(config: AccumulatorConfig) -> None:
     from egressgate.releaser.sources.checksums import count_hashing_threads
     from egressgate.releaser.sources.locations import resolve_location
 
+    def record_certificates() -> None:
+        certificate_metrics["certificate_expiry_timestamp_seconds"] = read_expiry_time(config.tls).timestamp()
+        certificate_metrics["certificate_reload_failed"] = False
+
     def reload_certificates() -> None:
         try:
             listener.reload_certificates()
-            certificate_metrics["certificate_expiry_timestamp_seconds"] = read_expiry_time(
-                config.tls
-            ).timestamp()
+            record_certificates()
+            logger.info("reloaded certificates")
         except InputError as error:
             logger.error("certificate reload failed: %s", error)
             certificate_metrics["certificate_reload_failed"] = True
-        else:
-            certificate_metrics["certificate_reload_failed"] = False
 
     def is_ready() -> bool:
         return plans.has_answer and not is_stopping.is_set()
@@ -87,7 +88,7 @@ async def _serve_trainers(config: AccumulatorConfig) -> None:
         plans = PlanSource(config, CertificateReloadingClient(http))
         service = AccumulatorService(OpenSums(config, settings, plans.fetch_plan), settings.unit_hash_key)
         listener = TrainerListener(config.listen, config.tls, service)
-        reload_certificates()
+        record_certificates()
         loop.add_signal_handler(signal.SIGTERM, is_stopping.set)
         loop.add_signal_handler(signal.SIGINT, is_stopping.set)
         loop.add_signal_handler(signal.SIGHUP, reload_certificates)
