@@ -17,7 +17,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.shard.log_rewrite import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from egressgate.shard.repair import Repairer
 from tests.simulation.outcome import ViolationError
-from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDisk
+from tests.simulation.runtime.disk import EMPTY_BACKUP, FakeDirectory, FakeDisk
 from tests.simulation.runtime.loop import run_simulation
 from tests.simulation.shard.erasure_schedule import MUTATIONS, ErasureSchedule, has_bytes, run_erasure_seed
 from tests.simulation.small_chunks import use_small_chunks
@@ -52,6 +52,21 @@ def test_mutation_fails_the_check_of_its_name(name: str) -> None:
         for seed in range(SEED_COUNT):
             run_erasure_seed(seed)
     assert caught.value.check == name
+
+
+def test_worker_that_creates_files_brings_an_erased_payload_back() -> None:
+    async def write_and_create(directory, name, offset, data, needs_sync) -> None:
+        directory.create_file(name)
+        await write_existing_range(directory, name, offset, data, needs_sync)
+
+    write_existing_range = FakeDirectory.write_existing_range
+    with (
+        mock.patch.object(FakeDirectory, "write_existing_range", write_and_create),
+        pytest.raises(ViolationError) as caught,
+    ):
+        for seed in range(SEED_COUNT):
+            run_erasure_seed(seed)
+    assert caught.value.check in ("statement-before-removal", "erased-payload-kept")
 
 
 async def erase_with_crash(schedule: ErasureSchedule, step: int, is_power_loss: bool) -> bool:
