@@ -37,13 +37,12 @@ from egressgate.signedlog.shard_requests import ChunkRange
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.tlog.merkle import read_frontier
 from egressgate.tlog.note import Note, parse_note, verify_signatures
-from egressgate.transport.chunk_transfer import FileUpload, upload_files
+from egressgate.transport.chunk_transfer import FileUpload
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.replica_race import RangeRoute
-from egressgate.transport.timing import MAX_CALL_SECONDS, draw_recheck_seconds
+from egressgate.transport.timing import draw_recheck_seconds
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
-from egressgate.transport.transfer_window import DeliveryPath, DeliveryWindow
 from egressgate.witness.config import WitnessConfig
 from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
@@ -96,7 +95,6 @@ class ScriptedSite:
         self._random = random.Random()
         self._queries = [name for name in log.ledger.get_schedule().charges if name != ADAPTER_QUERY_NAME]
         self._files: dict[int, tuple[PayloadFile, memoryview]] = {}  # By leaf index.
-        self._path = DeliveryPath()
         self._release_count = self._prepared_size = 0
         self._tasks: set[asyncio.Task[None]] = set()
         self._receipts: list[tuple[int, str]] = []  # With the size that each must cover.
@@ -194,15 +192,14 @@ class ScriptedSite:
         while head.receipted_size is not None:
             with contextlib.suppress(UnavailableError):
                 self._later_head = None
-                counts = {index: self._files[index][0].chunk_count for index in head.missing_indexes}
                 uploads = [
-                    FileUpload(chunk_count, functools.partial(self._send_range, index), missing)
-                    for index, chunk_count in counts.items()
+                    FileUpload(
+                        self._files[index][0].chunk_count, functools.partial(self._send_range, index), missing
+                    )
+                    for index in head.missing_indexes
                 ]
                 if uploads:
-                    race = self._outbound.create_race(self._chain.enrolment.mirror, lambda: None)
-                    window = DeliveryWindow(self._path, list(counts.values()))
-                    await upload_files(uploads, window, race, MAX_CALL_SECONDS)
+                    await self._outbound.deliver_files(self._chain.enrolment.mirror, uploads, lambda: None)
                 head = self._later_head or await self._outbound.fetch_mirror_head(0, self._chain)
             if head.receipted_size is not None:
                 missing = ()

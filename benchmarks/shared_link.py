@@ -37,17 +37,17 @@ from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_p
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import http_connection
 from egressgate.transport.call_history import CallHistory
-from egressgate.transport.chunk_transfer import FileUpload, upload_files
+from egressgate.transport.chunk_transfer import FileUpload, deliver_files
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.replica_race import RangeRoute, ReplicaRace
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 from egressgate.transport.tls import create_server_context
-from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT, DeliveryPath, DeliveryWindow
+from egressgate.transport.transfer_window import DeliveryPath
 
 # Each is the time after the start at which it begins, and its nftables rules.
 FAULTS = {
@@ -105,17 +105,16 @@ async def run_site(
                 ShardClient(http, urls, None, history, fails_fast=True),
                 history.shuffle_targets(urls)[0],
             )
-            http.open_connection(url, INITIAL_REQUEST_COUNT)
+            path = DeliveryPath(round_trip_seconds)
+            http.open_connection(url, path.count_connections(file.chunk_count))
             await asyncio.sleep(start_time - time.time())
             if mode == "plain":
                 message = UploadedRange(site_index, 0, bytes(file.size_bytes))
                 with mock.patch.object(http_connection, "enable_pacing"):
                     await call_endpoint(http, url, UPLOAD, message, 3 * MAX_CALL_SECONDS)
             else:
-                now = asyncio.get_running_loop().time()
-                race = ReplicaRace(history.shuffle_targets(urls), round_trip_seconds, now)
-                window = DeliveryWindow(DeliveryPath(), [file.chunk_count])
-                await upload_files([FileUpload(file.chunk_count, send_range)], window, race, MAX_CALL_SECONDS)
+                uploads = [FileUpload(file.chunk_count, send_range)]
+                await deliver_files(uploads, history.shuffle_targets(urls), path)
             return time.time() - start_time
 
     while True:

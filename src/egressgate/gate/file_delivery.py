@@ -14,7 +14,6 @@ from egressgate.node.backoff import Backoff
 from egressgate.signedlog.mirror_upload import upload_missing_files
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
-from egressgate.transport.transfer_window import DeliveryPath
 
 # Covers the cosignatures, the entries and the first chunk's slow start, at a round trip of 250 ms.
 MAX_PROGRESS_GAP_SECONDS = 2.0
@@ -34,7 +33,6 @@ class FileDeliverer:
         self._log = log
         self._request_head = request_head
         self._progress_time = -math.inf  # When a request with chunks last advanced.
-        self._path = DeliveryPath()
         # All three are by generation.
         self._pending: dict[int, _IncompleteHead] = {}
         self._uploaded_heads: dict[int, MirrorHead] = {}  # Those whose listed files the shard has accepted.
@@ -85,7 +83,7 @@ class FileDeliverer:
         require_settled_restore(self._log)
         try:
             later_head = await upload_missing_files(
-                self._log, mirror, generation, head, first_new_index, self._path, self._record_progress
+                self._log, mirror, generation, head, first_new_index, self._record_progress
             )
         except RequestTooLargeError as error:
             raise RequestTooLargeError(

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
@@ -56,7 +57,6 @@ from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
-from egressgate.transport.transfer_window import INITIAL_REQUEST_COUNT
 
 # Nothing is admitted while this much awaits the witnesses, which keeps each delivery within its size limit.
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
@@ -324,7 +324,13 @@ class SignedLog(Generic[State]):
     def open_upload_connections(self) -> None:
         """If a payload file has no receipt, start its handshakes, which take as long as its entry does."""
         if self.has_undelivered_file():
-            self._replica.outbound.open_mirror_connection(INITIAL_REQUEST_COUNT)
+            heads = self.store.heads
+            leaves = itertools.takewhile(
+                lambda leaf: leaf.leaf_index >= heads[leaf.generation].delivered_size,
+                reversed(self.store.files.leaves),
+            )
+            chunk_count = sum(file.chunk_count for leaf in leaves for file in leaf.files)
+            self._replica.outbound.open_mirror_connection(chunk_count)
 
     def has_undelivered_file(self) -> bool:
         heads, newest_leaves = self.store.heads, self.store.files.leaves[-1:]

@@ -11,7 +11,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf, LogState
-from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.usage_claims import UsageClaim
@@ -21,7 +21,8 @@ from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.shard_requests import ChunkRange
 from egressgate.tlog.merkle import compute_root, read_frontier
-from egressgate.transport.replica_race import RangeRoute, ReplicaRace
+from egressgate.transport.chunk_transfer import FileUpload
+from egressgate.transport.replica_race import RangeRoute
 
 
 def list_move_epochs(rosters: Sequence[Roster]) -> list[int]:
@@ -81,16 +82,12 @@ class MirrorLink:
         await self._check.verify_head(witnessed.generation, head)
         return head
 
-    def create_race(self, mirror: Mirror, record_progress: Callable[[], None]) -> ReplicaRace:
-        return self._replica.outbound.create_race(mirror, record_progress)
+    async def deliver_files(
+        self, mirror: Mirror, uploads: Sequence[FileUpload], record_progress: Callable[[], None]
+    ) -> None:
+        await self._replica.outbound.deliver_files(mirror, uploads, record_progress)
 
-    async def send_chunks(
-        self, mirror: Mirror, generation: int, index: int, file_index: int, start: int, data: bytes
-    ) -> ChunkDeliveryReply:
-        chunks = ChunkRange(generation, index, file_index, start, data, compute_chunk_digests(data))
-        return await self.send_range(mirror, chunks, RangeRoute())
-
-    async def send_range(self, mirror: Mirror, chunks: ChunkRange, route: RangeRoute) -> ChunkDeliveryReply:
+    async def send_chunks(self, mirror: Mirror, chunks: ChunkRange, route: RangeRoute) -> ChunkDeliveryReply:
         return await self._replica.outbound.send_chunks(mirror, chunks, route)
 
     async def send_rosters(self, chain: RosterChain, mirror: Mirror | None = None) -> None:

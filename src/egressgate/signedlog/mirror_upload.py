@@ -11,10 +11,8 @@ from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.erased_payloads import find_erased_leaves
 from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.shard_requests import ChunkRange
-from egressgate.transport.chunk_transfer import FileUpload, upload_files
+from egressgate.transport.chunk_transfer import FileUpload
 from egressgate.transport.replica_race import RangeRoute
-from egressgate.transport.timing import MAX_CALL_SECONDS
-from egressgate.transport.transfer_window import DeliveryPath, DeliveryWindow
 
 
 async def upload_missing_files(
@@ -23,7 +21,6 @@ async def upload_missing_files(
     generation: int,
     head: MirrorHead,
     first_new_index: int,
-    path: DeliveryPath,
     record_progress: Callable[[], None],
 ) -> MirrorHead | None:
     """Upload what `head`, a verified prefix on `mirror`, lists. Return any later head, unverified.
@@ -47,7 +44,7 @@ async def upload_missing_files(
         chunk_range = ChunkRange(
             generation, index, file_index, chunks.start, data, file.get_chunk_digests(chunks)
         )
-        reply = await log.get_mirror().send_range(mirror, chunk_range, route)
+        reply = await log.get_mirror().send_chunks(mirror, chunk_range, route)
         later_head = reply.head or later_head
         return reply.indexes
 
@@ -64,10 +61,7 @@ async def upload_missing_files(
                 send = functools.partial(send_range, index, file_index, file)
                 uploads.append(FileUpload(file.chunk_count, send, None if index >= first_new_index else ()))
     if uploads:
-        race = log.get_mirror().create_race(mirror, record_progress)
-        window = DeliveryWindow(path, [upload.chunk_count for upload in uploads])
-        await upload_files(uploads, window, race, MAX_CALL_SECONDS)
-        path.has_lost_large_range = False
+        await log.get_mirror().deliver_files(mirror, uploads, record_progress)
     elif head.missing_indexes:
         message = f"the payload file of entry {head.missing_indexes[0]} is erased, or is lost or under repair"
         failure = log.file_repairer.search_failures.get((generation, head.missing_indexes[0]))

@@ -1,11 +1,11 @@
 """A replica's requests to shards. A site's leaves leave only under a witnessed checkpoint."""
 
 import asyncio
+import collections
 import contextlib
 import dataclasses
 import functools
-import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 from egressgate.api import shard, witness
@@ -35,9 +35,10 @@ from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.chunk_transfer import FileUpload, deliver_files
 from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.group_client import ShardClient
-from egressgate.transport.replica_race import RangeRoute, ReplicaRace
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.rpc import (
     Call,
     EncodedMessage,
@@ -50,8 +51,8 @@ from egressgate.transport.signed import SIGNER_HEADER, Credentials
 from egressgate.transport.timing import (
     CALL_TIMEOUT_SECONDS,
     MAX_CALL_SECONDS,
-    MIN_OVERDUE_SECONDS,
 )
+from egressgate.transport.transfer_window import DeliveryPath
 
 _Result = TypeVar("_Result")
 
@@ -78,15 +79,16 @@ class ShardRequests(OutboundPaths):
     ) -> None:
         super().__init__(environment, member_id, keyring, get_chain)
         self._schedule_rebuild = schedule_rebuild
-        self._min_latencies_seconds: dict[str, float] = {}  # By `Mirror.shard`. Each estimates a round trip.
+        self._paths: dict[str, DeliveryPath] = collections.defaultdict(DeliveryPath)  # By `Mirror.shard`.
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
         self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
 
-    def open_mirror_connection(self, request_count: int = 1) -> None:
-        """Prepare a connection for each request to the shard replica that a delivery goes to first."""
+    def open_mirror_connection(self, chunk_count: int = 0) -> None:
+        """Prepare the connections for `chunk_count` chunks, at the replica that a delivery goes to first."""
         if (mirror := self._get_chain().enrolment.mirror) is not None:
-            self._environment.open_connection(self._list_mirror_urls(mirror)[0], request_count)
+            connection_count = self._paths[mirror.shard].count_connections(chunk_count)
+            self._environment.open_connection(self._list_mirror_urls(mirror)[0], connection_count)
 
     def has_suspect_mirror(self) -> bool:
         """Return whether deliveries avoid the direct path to any replica of the shard."""
@@ -246,11 +248,13 @@ class ShardRequests(OutboundPaths):
             raise NotFoundError(f"the shard lacks chunks {chunks.start} to {chunks.stop} of entry {index}")
         return reply.data
 
-    def create_race(self, mirror: Mirror, record_progress: Callable[[], None]) -> ReplicaRace:
-        """Start with the replica that a delivery of entries goes to first."""
-        round_trip_seconds = self._min_latencies_seconds.get(mirror.shard, MIN_OVERDUE_SECONDS)
-        now = asyncio.get_running_loop().time()
-        return ReplicaRace(self._list_mirror_urls(mirror), round_trip_seconds, now, record_progress)
+    async def deliver_files(
+        self, mirror: Mirror, uploads: Sequence[FileUpload], record_progress: Callable[[], None]
+    ) -> None:
+        """Run `uploads`, whose requests call `send_chunks`. They start where the entries went."""
+        await deliver_files(
+            uploads, self._list_mirror_urls(mirror), self._paths[mirror.shard], record_progress
+        )
 
     def _list_mirror_urls(self, mirror: Mirror) -> list[str]:
         urls = self._history.shuffle_targets(mirror.urls)
@@ -408,8 +412,8 @@ class ShardRequests(OutboundPaths):
             reply = await group.send_call(
                 call, self.compute_timeout_seconds(), is_probe=endpoint is shard.READ_MIRROR_HEAD, route=route
             )
-            min_seconds = self._min_latencies_seconds.get(mirror.shard, math.inf)
-            self._min_latencies_seconds[mirror.shard] = min(min_seconds, loop.time() - start_time)
+            path = self._paths[mirror.shard]
+            path.round_trip_seconds = min(path.round_trip_seconds, loop.time() - start_time)
             return reply
 
         credentials = self._create_credentials(chain, mirror.shard, mirror.key)

@@ -14,8 +14,13 @@ from egressgate.errors import ActionNeededError, NotLeaderError, UnavailableErro
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
 from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.throttling import RequestTooLargeError
-from egressgate.transport.timing import POLL_INTERVAL_SECONDS, draw_backoff_seconds
-from egressgate.transport.transfer_window import MAX_WINDOW_FRACTION, TransferWindow
+from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS, draw_backoff_seconds
+from egressgate.transport.transfer_window import (
+    MAX_WINDOW_FRACTION,
+    DeliveryPath,
+    DeliveryWindow,
+    TransferWindow,
+)
 
 # Bounds a transfer to receivers that keep losing chunks: further copies do not count as progress.
 MAX_COPY_COUNT = 8
@@ -67,14 +72,20 @@ async def upload_chunks(
     )
 
 
-async def upload_files(
-    uploads: Sequence[FileUpload], window: TransferWindow, race: ReplicaRace, timeout_seconds: float
+async def deliver_files(
+    uploads: Sequence[FileUpload],
+    urls: Sequence[str],
+    path: DeliveryPath,
+    record_progress: Callable[[], None] = lambda: None,
 ) -> None:
-    """Like `upload_chunks` with `fails_fast`, for files in that order, to the replicas of `race`.
+    """Like `upload_chunks` with `fails_fast`, for a gate's files in that order, to the replicas at `urls`.
 
     A failure ends its file and the later ones. It is raised once the earlier files are complete.
     """
-    await _Transfer(uploads, window, race, None).run(timeout_seconds)
+    race = ReplicaRace(urls, path.round_trip_seconds, asyncio.get_running_loop().time(), record_progress)
+    window = DeliveryWindow(path, [upload.chunk_count for upload in uploads])
+    await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)
+    path.has_lost_large_range = False
 
 
 async def download_chunks(
@@ -281,11 +292,13 @@ class _Transfer:
             self._failure_count, self._last_error = 0, None
             self._accepted_count += len(chunks)
         if chunks and not request.is_trial:
-            # A short request may see the ends of long ones, most of whose chunks left before its start.
-            accepted_count = min(
-                self._accepted_count - request.accepted_count, len(chunks) * self._window.request_count
+            accepted_count, latency_seconds = (
+                self._accepted_count - request.accepted_count,
+                now - request.start_time,
             )
-            self._window.record_reply(accepted_count, now - request.start_time, self._count_unsent_chunks())
+            self._window.record_reply(
+                len(chunks), accepted_count, latency_seconds, self._count_unsent_chunks()
+            )
         if not missing:
             self._end_files([file])
 
@@ -297,6 +310,8 @@ class _Transfer:
             self._race.discard_request(request.route)
         if isinstance(error, RequestTooLargeError) and len(chunks) > 1:
             self._window.record_refusal(len(chunks))
+            for task in [task for task, other in self._requests.items() if len(other.chunks) >= len(chunks)]:
+                self._cancel_request(task)
         else:
             self._window.record_failure(len(chunks))
             # The chunks may have arrived, so only a later reply decides what is sent again.

@@ -15,6 +15,7 @@ from egressgate.errors import (
     UnavailableError,
     UnreachableError,
 )
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
@@ -180,9 +181,14 @@ async def _call_group(
             sent_call = call
             response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
         else:
-            sent_call, response = await negotiator.send_call(
-                http, attempt.target, call, attempt.timeout_seconds
-            )
+            try:
+                sent_call, response = await negotiator.send_call(
+                    http, attempt.target, call, attempt.timeout_seconds
+                )
+            except RequestTooLargeError as error:
+                if route is None or len(call.request.body) < 2 * CHUNK_SIZE_BYTES:
+                    raise
+                return _Refusal(error)  # The upload stays with this member, and sends smaller ranges.
         try:
             reply = sent_call.decode_reply(response)
         except EgressGateError as error:
@@ -208,10 +214,6 @@ async def _call_group(
         """A read needs a majority, so a probe that a majority has refused does not wait for a dead member."""
         refusal_count = sum(type(error) is UnavailableError for error in answers.errors.values())
         is_refused = options["fan_out"] == "suspects" and refusal_count > len(urls) // 2
-        # An upload continues with smaller ranges, instead of offering this one to every member.
-        is_refused |= route is not None and any(
-            isinstance(error, RequestTooLargeError) for error in answers.errors.values()
-        )
         return bool(answers.replies or is_refused or find_rejection(answers))
 
     loop = asyncio.get_running_loop()

@@ -5,8 +5,9 @@ A request's time cannot tell a slow replica from a slow uplink or an overloaded 
 1. An upload stays with one replica, whose last reply can then report the whole file.
 2. A *trial* goes to another one: early in a long upload, and when a request is stalled or late. It has
    the next range, so it repeats no byte. If every range has left, it repeats one chunk.
-3. The upload moves to a replica that was `SWITCH_FACTOR` times as fast at the same time.
-4. A request is cancelled and repeated only once another has proved to be `REPEAT_FACTOR` times as fast.
+3. The upload moves to a replica at which one request was faster than all of its present ones together.
+   Connections that share a congested link differ widely, but by less than that.
+4. A request is cancelled and repeated only once another has proved `REPEAT_FACTOR` times as fast again.
 """
 
 import math
@@ -21,9 +22,8 @@ from egressgate.transport.timing import (
     MIN_CHUNK_OVERDUE_SECONDS,
 )
 
-# Connections that share a congested link differ by less.
-SWITCH_FACTOR = 2
-REPEAT_FACTOR = 3
+REPEAT_FACTOR = 1.5
+_MIN_RIVAL_COUNT = 2
 # Of one chunk on a new connection: two for the handshakes, and four for the slow start.
 _NEW_CONNECTION_ROUND_TRIP_COUNT = 6
 
@@ -93,7 +93,7 @@ class ReplicaRace:
         if route.is_raced:
             if route.urls[0] == self._urls[0]:  # After a failure, another replica has replied.
                 self._prefer_url(route.url)
-        elif self._compute_gain(sample, now) > SWITCH_FACTOR:
+        elif self._compute_gain(sample, now) > self._count_rivals():
             self._prefer_url(route.url)
         elif route.url not in self._samples:  # It had to connect first, so it gets a second trial.
             self._trial_time = now
@@ -148,15 +148,19 @@ class ReplicaRace:
         request = self._requests[route]
         # A stalled request needs less proof, so the sample's start-up time is not multiplied.
         round_trip_count = _NEW_CONNECTION_ROUND_TRIP_COUNT if self._is_stalled(route, now) else 0
+        factor = REPEAT_FACTOR * self._count_rivals()
         for url, sample in self._samples.items():
             transfer_seconds = max(0.0, sample.latency_seconds - round_trip_count * self._round_trip_seconds)
             seconds = transfer_seconds * request.chunk_count / sample.chunk_count
-            is_overtaken = now > request.start_time + self._min_delay_seconds + REPEAT_FACTOR * seconds
+            is_overtaken = now > request.start_time + self._min_delay_seconds + factor * seconds
             # Behind a load balancer, a new connection to the same URL may reach another replica.
             is_rival = url != route.url or self._is_suspect(route, now)
             if is_overtaken and is_rival and request.start_time < sample.end_time:
                 return url
         return None
+
+    def _count_rivals(self) -> int:
+        return max(sum(route.is_raced for route in self._requests), _MIN_RIVAL_COUNT)
 
     def _compute_gain(self, trial: _Sample, now: float) -> float:
         """Return how many times as long the preferred replica has taken, at least."""

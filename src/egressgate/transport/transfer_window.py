@@ -13,6 +13,8 @@ from egressgate.limits import (
 
 # The second request keeps the link busy while the reply to the first one returns.
 INITIAL_REQUEST_COUNT = 2
+# On a fast link, the work at both ends of a large request takes longer than its transfer, and needs more.
+FAST_REQUEST_COUNT = 4
 # The chunks in flight take this long at the measured rate, so a request ends well within a proxy's timeout.
 WINDOW_SECONDS = 3.0
 # A reset loses the chunks in flight, so by default they are at most this fraction of the transfer.
@@ -23,6 +25,8 @@ MAX_GROWTH_FACTOR = 8
 MAX_LATENCY_FACTOR = 4
 # A further request costs a handshake and a slow start, which a shorter remainder of a file does not repay.
 MIN_REMAINDER_SECONDS = 1.0
+# TCP takes this many round trips for a few chunks, however fast the link is.
+SLOW_START_ROUND_TRIP_COUNT = 5
 # Bound one transfer's connections and memory. The second fills 1 Gbit/s at a round trip of 250 ms.
 MAX_REQUEST_COUNT = 32
 MAX_WINDOW_CHUNK_COUNT = 256
@@ -34,6 +38,8 @@ PROXY_RANGE_LENGTH = MAX_CHUNK_REQUEST_BYTES // CHUNK_SIZE_BYTES - 1
 # A shorter pause is not worth its timer. After a longer one, the kernel would start slowly again.
 MIN_SPACING_SECONDS = 0.02
 MAX_SPACING_SECONDS = 0.25
+# It adds the handshakes. A first request that takes longer has met the link's rate.
+_MAX_SLOW_START_FACTOR = 1.6
 _CLOCK_RESOLUTION_SECONDS = 0.001
 
 
@@ -45,13 +51,16 @@ class TransferWindow:
     ) -> None:
         self._max_chunk_count = max(INITIAL_REQUEST_COUNT, min(max_chunk_count, MAX_WINDOW_CHUNK_COUNT))
         self._max_range_length = max_range_length
+        self._slow_start_seconds = 0.0  # Of a request on a new connection, if the round trip is known.
         self._discard_measurements()
 
     def _discard_measurements(self) -> None:
         self.request_count, self.range_length = INITIAL_REQUEST_COUNT, 1
         self.spacing_seconds = 0.0  # Between the starts of two requests.
-        self.chunks_per_second = 0.0
+        self.chunks_per_second = self._max_chunks_per_second = 0.0
+        self._min_request_count = INITIAL_REQUEST_COUNT
         self._min_latency_seconds = math.inf
+        self._first_request_count = 0  # Of the requests that are still to reply, those on new connections.
 
     def record_failure(self, range_length: int) -> None:
         self._discard_measurements()
@@ -62,48 +71,80 @@ class TransferWindow:
         self._max_range_length = min(self._max_range_length, accepted_length)
         if self.range_length > self._max_range_length:
             chunk_count = self.request_count * self.range_length
-            self.range_length = self._max_range_length
+            self.range_length, self.spacing_seconds = self._max_range_length, 0.0
             self.request_count = min(math.ceil(chunk_count / self.range_length), MAX_REQUEST_COUNT)
 
-    def record_reply(self, accepted_count: int, latency_seconds: float, unsent_count: int) -> None:
+    def record_reply(
+        self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
+    ) -> None:
         """`accepted_count` chunks, of any request, were accepted during this request's `latency_seconds`."""
         latency_seconds = max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
         self._min_latency_seconds = min(self._min_latency_seconds, latency_seconds)
-        self.chunks_per_second = accepted_count / latency_seconds
-        chunk_count = min(
-            self.chunks_per_second * WINDOW_SECONDS,
-            max(self.request_count * self.range_length, MAX_GROWTH_FACTOR * accepted_count),
-            max(
-                INITIAL_REQUEST_COUNT * self._max_range_length,
-                self.chunks_per_second * MAX_LATENCY_FACTOR * self._min_latency_seconds,
-            ),
-        )
+        if latency_seconds > WINDOW_SECONDS / 2 + self._slow_start_seconds:
+            self._min_request_count = INITIAL_REQUEST_COUNT  # Pauses hardly count, and each request costs.
+        chunk_count = self._compute_chunk_count(range_length, accepted_count, latency_seconds)
         self.range_length = min(
-            math.ceil(chunk_count / INITIAL_REQUEST_COUNT),
-            self._max_chunk_count // INITIAL_REQUEST_COUNT,
+            math.ceil(chunk_count / self._min_request_count),
+            self._max_chunk_count // self._min_request_count,
             self._max_range_length,
         )
         round_count = unsent_count / (self.request_count * self.range_length)
-        may_grow = round_count * self._min_latency_seconds > MIN_REMAINDER_SECONDS
+        may_grow = round_count * self._min_latency_seconds > (
+            2 * self._slow_start_seconds or MIN_REMAINDER_SECONDS
+        )
         self.request_count = min(
             math.ceil(chunk_count / self.range_length),
             self._max_chunk_count // self.range_length,
-            MAX_REQUEST_COUNT if may_grow else max(self.request_count, INITIAL_REQUEST_COUNT),
+            MAX_REQUEST_COUNT if may_grow else max(self.request_count, self._min_request_count),
         )
         spacing_seconds = min(self._min_latency_seconds / self.request_count, MAX_SPACING_SECONDS)
         # A link that has earned further requests is fast, and they start apart while they connect.
         is_spaced = self.request_count == INITIAL_REQUEST_COUNT and spacing_seconds >= MIN_SPACING_SECONDS
         self.spacing_seconds = spacing_seconds if is_spaced else 0.0
 
+    def _compute_chunk_count(self, range_length: int, accepted_count: int, latency_seconds: float) -> float:
+        """Update the rate, and return the number of chunks that may be in flight."""
+        # A short request may see the ends of long ones, most of whose chunks left before its start.
+        accepted_count = min(accepted_count, range_length * self.request_count)
+        if self._first_request_count:
+            # These started together, and most of their time says nothing about the link's rate.
+            self._first_request_count -= 1
+            accepted_count = range_length * self.request_count
+            if latency_seconds < _MAX_SLOW_START_FACTOR * self._slow_start_seconds:
+                latency_seconds /= 2
+        self.chunks_per_second = accepted_count / latency_seconds
+        # The first of several requests to end sees a fraction of the rate, which must not close connections.
+        self._max_chunks_per_second = max(self._max_chunks_per_second, self.chunks_per_second)
+        return min(
+            self.chunks_per_second * WINDOW_SECONDS,
+            max(self.request_count * self.range_length, MAX_GROWTH_FACTOR * accepted_count),
+            max(
+                self._min_request_count * self._max_range_length,
+                self._max_chunks_per_second * MAX_LATENCY_FACTOR * self._min_latency_seconds,
+            ),
+        )
+
 
 @dataclass(slots=True)
 class DeliveryPath:
     """What a gate remembers of the path to its shard, from one upload to the next."""
 
+    round_trip_seconds: float = math.inf  # The least latency of any request.
     initial_chunk_count: int = INITIAL_DELIVERY_CHUNK_COUNT  # Lower on a very slow link, and after a failure.
     max_range_length: int = MAX_DELIVERY_CHUNK_COUNT  # Lower after a 413.
     # A proxy may close the connection before its 413 can be read. This lasts until an upload is complete.
     has_lost_large_range: bool = False
+
+    def count_connections(self, chunk_count: int) -> int:
+        """Return the number of requests with which an upload of `chunk_count` chunks starts."""
+        if chunk_count <= min(self.initial_chunk_count, self.max_range_length):
+            return 1  # That costs the shard least, and its reply has the receipt.
+        is_limited = self.max_range_length <= PROXY_RANGE_LENGTH
+        count = min(
+            int(MAX_WINDOW_FRACTION * chunk_count / PROXY_RANGE_LENGTH),
+            self.initial_chunk_count if is_limited else min(self.initial_chunk_count, FAST_REQUEST_COUNT),
+        )
+        return max(count, INITIAL_REQUEST_COUNT)
 
 
 class DeliveryWindow(TransferWindow):
@@ -116,10 +157,11 @@ class DeliveryWindow(TransferWindow):
             max(int(MAX_WINDOW_FRACTION * total_count), INITIAL_DELIVERY_CHUNK_COUNT),
             min(max_length, max(chunk_counts)),
         )
-        # One request costs the shard least, and its reply has the receipt.
-        is_small = total_count <= path.initial_chunk_count
-        length = total_count if is_small else path.initial_chunk_count // INITIAL_REQUEST_COUNT
-        self.range_length = min(length, self._max_range_length)
+        self._slow_start_seconds = SLOW_START_ROUND_TRIP_COUNT * path.round_trip_seconds
+        # Every connection starts at once. One that joined later would still be slow at the upload's end.
+        self._first_request_count = connection_count = path.count_connections(total_count)
+        self.request_count = self._min_request_count = max(connection_count, INITIAL_REQUEST_COUNT)
+        self.range_length = min(path.initial_chunk_count // connection_count, self._max_range_length)
 
     def record_failure(self, range_length: int) -> None:
         super().record_failure(range_length)
@@ -131,7 +173,13 @@ class DeliveryWindow(TransferWindow):
         super().record_refusal(range_length)
         self._path.max_range_length = PROXY_RANGE_LENGTH  # A lower limit is a fault, which someone repairs.
 
-    def record_reply(self, accepted_count: int, latency_seconds: float, unsent_count: int) -> None:
-        super().record_reply(accepted_count, latency_seconds, unsent_count)
-        chunk_count = min(int(2 * WINDOW_SECONDS * self.chunks_per_second), INITIAL_DELIVERY_CHUNK_COUNT)
-        self._path.initial_chunk_count = max(chunk_count, INITIAL_REQUEST_COUNT)
+    def record_reply(
+        self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
+    ) -> None:
+        super().record_reply(range_length, accepted_count, latency_seconds, unsent_count)
+        chunk_count = int(
+            2 * WINDOW_SECONDS * accepted_count / max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
+        )
+        self._path.initial_chunk_count = max(
+            min(chunk_count, INITIAL_DELIVERY_CHUNK_COUNT), INITIAL_REQUEST_COUNT
+        )

@@ -6,6 +6,7 @@ from egressgate.aggregator.mirror_reader import _ShardReader
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.totals_uploads import TotalsUploads
+from egressgate.ledger.payload_file import compute_chunk_digests
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.file_barrier import FileBarrier
 from egressgate.shard import file_quorum
@@ -13,7 +14,9 @@ from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import select_sizes
 from egressgate.signedlog.file_search import FileSearch
 from egressgate.signedlog.orphan_files import OrphanCollector
+from egressgate.signedlog.shard_requests import ChunkRange
 from egressgate.signedlog.store import LogStore
+from egressgate.transport.replica_race import RangeRoute
 from tests.simulation.mutation_registry import MutationRegistry
 from tests.simulation.runtime.disk import FakeDirectory
 from tests.simulation.small_chunks import CHUNK_SIZE_BYTES
@@ -69,7 +72,8 @@ async def send_chunks_first(deliverer, generation, start):
         if start <= leaf.leaf_index < log.store.head.witnessed_size:
             with contextlib.suppress(EgressGateError):
                 data, mirror = await log.read_chunks(leaf.files[0], range(1)), deliverer._sized_mirror
-                await log.get_mirror().send_chunks(mirror, generation, leaf.leaf_index, 0, 0, data)
+                chunks = ChunkRange(generation, leaf.leaf_index, 0, 0, data, compute_chunk_digests(data))
+                await log.get_mirror().send_chunks(mirror, chunks, RangeRoute())
     return await _send_range(deliverer, generation, start)
 
 

@@ -8,12 +8,11 @@ import pytest
 
 from egressgate.errors import UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
-from egressgate.transport.chunk_transfer import FileUpload, upload_files
+from egressgate.transport.chunk_transfer import FileUpload, deliver_files
 from egressgate.transport.interfaces import RequestProgress
-from egressgate.transport.replica_race import ReplicaRace
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND
-from egressgate.transport.transfer_window import PROXY_RANGE_LENGTH, DeliveryPath, DeliveryWindow
+from egressgate.transport.transfer_window import PROXY_RANGE_LENGTH, DeliveryPath
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 
 URLS = ("a", "b", "c")
@@ -32,7 +31,7 @@ class Shard:
         self.queue_seconds = 0.0  # Before a body is read. Heartbeats cover it.
         self.max_range_length = MAX_DELIVERY_CHUNK_COUNT
         self.check_request = lambda file_index, chunks: None
-        self.path = DeliveryPath()
+        self.path = DeliveryPath(round_trip_seconds)
         self.requests = []  # The URL, the file's index and the chunks of each.
         self.missing = []  # By file.
         self.sent_bytes = self.max_request_seconds = self.max_window_chunk_count = 0
@@ -46,9 +45,8 @@ class Shard:
             return FileUpload(chunk_count, lambda chunks, route: self._send_range(file_index, chunks, route))
 
         async def run():
-            race = ReplicaRace(URLS, self.round_trip_seconds, get_loop_seconds())
             uploads = [create_upload(*each) for each in enumerate(chunk_counts)]
-            await upload_files(uploads, DeliveryWindow(self.path, list(chunk_counts)), race, 60)
+            await deliver_files(uploads, URLS, self.path)
             return get_loop_seconds()
 
         self.requests, self.sent_bytes, self.max_request_seconds = [], 0, 0
