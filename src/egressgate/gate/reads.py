@@ -4,10 +4,11 @@ import re
 
 from egressgate.api import gate
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
-from egressgate.api.log import Leaves, LeavesRequest
+from egressgate.api.log import JOURNAL_VERSION_HEADER, Leaves, LeavesRequest
 from egressgate.api.payloads import Chunks
-from egressgate.errors import FormatError, NotFoundError, UnavailableError
+from egressgate.errors import FormatError, NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.gate.periods import GateLog
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.tlog.tiles import (
     TILE_WIDTH,
     build_hash_tile,
@@ -91,8 +92,15 @@ class ReadEndpoints:
         self._log.check_serving()
         return gate.Receipts(receipts=self._log.store.list_receipts(message.generation, message.after_size))
 
-    async def _read_journal(self, message: gate.JournalRequest, _: Request) -> gate.JournalReply:
+    async def _read_journal(self, message: gate.JournalRequest, request: Request) -> gate.JournalReply:
         page = self._log.read_send_journal(message.offset)
+        # An auditor of 0.6.0 would store a violation for a longer range than its gates sent.
+        if request.headers.get(JOURNAL_VERSION_HEADER) == "3":
+            for record in page.records:
+                if (record.chunk_end or 0) - (record.chunk_start or 0) > MAX_RANGE_CHUNK_COUNT:
+                    raise UpgradeNeededError(
+                        f"upgrade needed: journal record {record.sequence} needs an auditor of 0.7.0 or later"
+                    )
         await self._log.sync_send_journal()  # An auditor takes the loss of what it has read for a gap.
         return page
 

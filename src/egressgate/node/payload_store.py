@@ -176,13 +176,15 @@ class PayloadStore:
         if missing := await self.write_chunks(file, 0, data):
             raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
 
-    async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
+    async def read_chunks(
+        self, file: PayloadFile, chunks: range, max_length: int = MAX_RANGE_CHUNK_COUNT
+    ) -> bytes:
         """Return the verified `chunks` for one reply, also of a partial file.
 
         Raise `NotFoundError` if one is absent or damaged, and `UnreadableFileError` if that is unknown.
         """
-        if len(chunks) > MAX_RANGE_CHUNK_COUNT:
-            raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
+        if len(chunks) > max_length:
+            raise InputError(f"a request has at most {max_length} chunks, not {len(chunks)}")
         return await self._read_verified_chunks(file, chunks)
 
     async def read_file(self, file: PayloadFile) -> bytes:

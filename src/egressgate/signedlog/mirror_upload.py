@@ -8,6 +8,7 @@ from egressgate.api.shard import MirrorHead
 from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror
+from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT
 from egressgate.signedlog.erased_payloads import find_erased_leaves
 from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.shard_requests import ChunkRange
@@ -38,7 +39,7 @@ async def upload_missing_files(
     ) -> list[int]:
         nonlocal later_head
         with log.file_repairer.watch_read(file):
-            data = await log.payloads._read_verified_chunks(file, chunks) if chunks else b""
+            data = await log.payloads.read_chunks(file, chunks, MAX_DELIVERY_CHUNK_COUNT) if chunks else b""
         if await is_erased(index):
             raise UnavailableError(f"the payload file of entry {index} was erased during its upload")
         chunk_range = ChunkRange(

@@ -205,7 +205,7 @@ class JournalReader:
         async def fetch_page(attempt: Attempt[int]) -> JournalReply:
             http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
             call = Call(READ_JOURNAL, JournalRequest(offset=offsets[attempt.target]), None)
-            request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "3"})
+            request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: "4"})
             attempts.append((attempt, loop.time()))
             return call.decode_reply(await http.send_request(url, request, attempt.timeout_seconds))
 
