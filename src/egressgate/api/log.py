@@ -14,7 +14,7 @@ MAX_BATCH_BYTES = 60 * 2**20  # Bounds the leaves between two witnessed checkpoi
 PAGE_SIZE_BYTES = 4 * 2**20  # A paged reply ends with the item that reaches this size.
 # In a reply that a follower relays: the member ID of the leader that produced it.
 LEADER_HEADER = "egressgate-leader-id"
-# In a read of the send journal. Without the value 3, a gate of 0.6.0 takes the auditor for an older one.
+# In a read of the send journal. An auditor of 0.6.0 sends 3, and one that knows longer ranges sends 4.
 JOURNAL_VERSION_HEADER = "egressgate-journal-version"
 SERVER_TIME_HEADER = "egressgate-time"  # In a reply to a site's request for chunks, in seconds since 1970.
 

@@ -4,13 +4,17 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from egressgate.api import shard
-from egressgate.errors import UnavailableError
+from egressgate.api import gate, shard
+from egressgate.api.log import JOURNAL_VERSION_HEADER
+from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.peer_files import PeerFiles
 from egressgate.signedlog.outbound import Outbound
+from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import Call
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.test_owner_recovery import (
@@ -220,3 +224,19 @@ def test_move_delivers_the_earlier_files_to_the_new_shard(tmp_path):
         assert count_holders(new_hosts, await wait_for_receipt(site)) >= 2
 
     move_site()
+
+
+@simulate_wide_site
+async def test_auditor_of_0_6_0_is_told_to_upgrade_instead_of_reading_a_longer_range(site):
+    async def read_journal(version):
+        call = Call(gate.READ_JOURNAL, gate.JournalRequest(offset=0), None)
+        request = replace(call.request, headers={**call.request.headers, JOURNAL_VERSION_HEADER: version})
+        return call.decode_reply(await http.send_request(site.find_leader().url, request, 5)).records
+
+    http = site.world.create_client("auditor", PeerIdentity("auditor", "auditor"))
+    assert await read_journal("3")
+    await commit_release(site)
+    await wait_for_receipt(site)
+    assert await read_journal("4")
+    with pytest.raises(UpgradeNeededError, match=r"auditor of 0\.7\.0"):
+        await read_journal("3")
