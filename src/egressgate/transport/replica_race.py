@@ -95,8 +95,8 @@ class ReplicaRace:
                 self._prefer_url(route.url)
         elif self._compute_gain(sample, now) > self._count_rivals():
             self._prefer_url(route.url)
-        elif route.url not in self._samples:  # It had to connect first, so it gets a second trial.
-            self._trial_time = now
+        elif route.url not in self._samples and sample.latency_seconds < self._min_delay_seconds:
+            self._trial_time = now  # Its new connection may explain that time, so it gets a second trial.
         else:
             self._urls[1:] = sorted(self._urls[1:], key=route.url.__eq__)
         self._samples[route.url] = sample
@@ -149,10 +149,12 @@ class ReplicaRace:
         # A stalled request needs less proof, so the sample's start-up time is not multiplied.
         round_trip_count = _NEW_CONNECTION_ROUND_TRIP_COUNT if self._is_stalled(route, now) else 0
         factor = REPEAT_FACTOR * self._count_rivals()
+        has_left = route.is_raced and route.url == route.urls[0] != self._urls[0]
+        delay_seconds = 0.0 if has_left and not round_trip_count else self._min_delay_seconds
         for url, sample in self._samples.items():
             transfer_seconds = max(0.0, sample.latency_seconds - round_trip_count * self._round_trip_seconds)
             seconds = transfer_seconds * request.chunk_count / sample.chunk_count
-            is_overtaken = now > request.start_time + self._min_delay_seconds + factor * seconds
+            is_overtaken = now > request.start_time + delay_seconds + factor * seconds
             # Behind a load balancer, a new connection to the same URL may reach another replica.
             is_rival = url != route.url or self._is_suspect(route, now)
             if is_overtaken and is_rival and request.start_time < sample.end_time:
