@@ -50,6 +50,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [model-files](model-files.md): Model versions are files, and what large Raft records still need
 - [chunk-transfer](chunk-transfer.md): The chunk transfer's window and hedges
 - [uplink](uplink.md): From a gate's commit to its receipt
+- [adaptive-upload](adaptive-upload.md): Request sizes, slow replicas and repeated bytes
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own
 - [restart-rule](restart-rule.md): A marker on tmpfs decides whether a restarted replica is trusted
