@@ -137,6 +137,8 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         if self.parser.should_keep_alive() and not is_closing:
             self.on_idle(self)
         else:
+            if status == 413:  # It arrives before most of the request's body has left.
+                discard_unsent_data(self.detector.socket)
             self.transport.abort()
         self._finish_exchange(response)
 

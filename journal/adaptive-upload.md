@@ -1,0 +1,86 @@
+# Request sizes, slow replicas and repeated bytes
+
+**Problem.** A gate sent at most 512 KiB in a request, an adapter in nine requests, and one file after another. It stayed with a slow replica, and with eight shards the uplinks carried 1.44 copies.
+
+Figures are from `benchmarks.shard_upload`, from the witnessed entry to the receipt. Unless it is called quiet, the machine had a load average of 20 to 50 on 32 cores, so single times can be off by half.
+
+## Why bytes were repeated
+
+The send journals of 0.6.0 list every range, so they show which were sent twice, and whether a probe came between. Sites released 8 MiB each into shaped ports on one machine. The figure of 1.44 itself was not reproduced, but two causes were:
+
+| Case, one run each | Chunks sent | Repeated as a hedge | Repeated after a probe |
+| --- | --- | --- | --- |
+| 16 sites, eight shards, 100 Mbit/s for each vendor machine | 1.00 | 0 | 0 |
+| 40 sites, eight shards, 300 Mbit/s and one core for each machine | 1.00 | 0 | 0.002 |
+| 24 sites, one shard, forwarding at half of the ingest's rate | 1.13 | 0.01 | 0.12 |
+| The same with eight shards | **1.24** | 0.03 | 0.21 |
+| 64 sites, eight shards, 100 Mbit/s | **1.28** | 0.25 | 0.03 |
+
+1. A replica acknowledged chunks faster than it forwarded them. After a second it refused the file, and the gate sent another replica all that it lacked. Our first guess, a lack of CPU time, repeated almost nothing.
+2. On a congested link, requests became overdue and were hedged, which added to the congestion.
+
+Time alone cannot tell a slow replica from a slow uplink or a busy vendor. So `replica_race.py` replaced the hedge: it sends a *different* range to a second replica, and compares.
+The shard now also waits for a copy that advances. The fourth case then sent 1.06 to 1.13 copies. In the traced runs, the remainder was trial ranges that the second replica had accepted, and had not forwarded in time.
+
+| Rejected | Why |
+| --- | --- |
+| Spreading every file over all replicas (not built) | No replica sees the last two ranges together, so the receipt needs another round trip |
+| A trial as large as the other requests | In the model of the unit tests, a slow second replica held 5 MiB until the other ranges had ended |
+| Moving to a replica whose request was twice as fast | BBR connections on one link differed by three times, so healthy uploads moved |
+| An empty probe as the test (not built) | It shows neither a slow link nor a slow disk |
+
+| 16 MiB at 1 Gbit/s and 20 ms, in seconds | 0.6.0, one run | Now, three runs |
+| --- | --- | --- |
+| Healthy | 0.89 | 0.37 to 0.61 |
+| The replica has 10 Mbit/s | 14.8 | 1.1 to 1.6 |
+| It runs for 10 ms of every 100 | 3.8 | 1.2 to 1.6 |
+| It drops all packets | 1.06 | 0.7 to 1.1 |
+
+A file of one request has no spare range. It leaves a silent replica after about a second, but one that still reads only after 6 s, at the cost of one chunk.
+
+## The window
+
+Seconds for 40 MiB on new connections. The first three columns are medians of three alternating runs on a quiet machine. The last two include the gain of the shard's workers, which was not separated.
+
+| Mbit/s and ms | Plain TCP | 0.6.0 | Two connections first, more later | All connections at once, one run |
+| --- | --- | --- | --- | --- |
+| 4 and 20, with 6 MiB | 13.1 | 13.4 | 13.2 | 13.3 |
+| 4 and 250, with 6 MiB | 14.2 | 15.2 | 15.2 | 14.9 |
+| 30 and 80 | 12.0 | 13.3 | 12.6 | 12.5 |
+| 100 and 20 | 3.59 | 4.17 | 4.04 | 4.03 |
+| 100 and 250 | 6.05 | 8.58 | 8.18 | 6.42 |
+| 1,000 and 250 | 5.37 | 8.11 | 6.73 | 4.81 |
+| 1,000 and 20 | 0.57 | 1.17 | 0.87 | 0.96 |
+| 1,000 and 20, on the previous upload's connections | 0.57 | 1.33 | 0.59 | 0.58 |
+| 100 and 250, behind nginx | 6.03 | 8.53 | 8.35 | 7.06 |
+| 1,000 and 250, behind nginx | 5.65 | 7.79 | 7.88 | 6.26 |
+| 1,000 and 20, behind nginx | 0.57 | 1.52 | 1.12 | 0.87 |
+
+**New connections at 1 Gbit/s and 20 ms miss the target** of 15%, and 30% behind nginx, by about 0.2 s. In the traces, the first requests took 0.17 to 0.2 s there, against 0.05 to 0.08 s on used connections, and the receipt needs the last range's forwarding and sync.
+
+- **Round 1** raised a request to 8 MiB, and hashed its body once instead of twice, and its chunks once instead of twice. The leader's CPU time fell from 11 to 5 ms for each MB.
+- **Round 2** kept four requests in flight on a fast link, because reading, hashing, forwarding and syncing take longer than the transfer. At 1 Gbit/s, warm connections went from about 1.0 to 0.6 s.
+- **Round 3** followed a trace of each request. The third and fourth connection began late, with 2.5 MiB each, and were the tail: 2.5 s for a request that took a warm one 0.4 s.
+  Now all start together with two chunks each, and the first replies discount the slow start.
+- After a 413, the gate went to another replica on cold connections, and kept a spacing meant for two requests. Fixing both took the first upload behind nginx from 2.3 to 1.0 s at 1 Gbit/s.
+- A short request that ends just after long ones sees all their chunks, and so overstated the rate: a request took 9.7 s at 4 Mbit/s. BBR's remedy, the longer of two intervals, collapsed the window instead. The estimate is now capped by the request's own share.
+
+At most a quarter of an upload is in flight, as before, so a reset still costs at most that. A file of up to ten chunks is exempt.
+
+**A backlog** of seven nights of 16 MiB at 1 Gbit/s took 6.1 and 6.4 s, and now takes 1.6 to 1.7 s, against the link's 0.94 s. Three runs in a busier minute took 2.3 to 5.5 s, which was not traced.
+The target of 1.41 s is missed. About 0.25 s pass before the first chunk, for the cosignatures, the head and the entries, and 0.2 s in the slow start. Headers take 4%.
+
+## An adapter
+
+`benchmarks.shared_link` with 68 sites on 200 Mbit/s, three runs each. Copies include headers, and packets that a router dropped.
+
+| Option | Slowest site, s | Copies |
+| --- | --- | --- |
+| 0.6.0: nine requests | 3.8 to 4.5 | 1.07 to 1.08 |
+| **One request** | 4.5 to 5.1 | 1.09 to 1.11 |
+| Two requests | 4.4 to 8.7 | 1.09 to 1.10 |
+| Three requests | 4.4 to 6.5 | 1.09 to 1.11 |
+| One request, with a send buffer of 256 or 384 KiB | 3.7 to 5.2 | 1.06 to 1.08 |
+
+These receivers do no work, so the table omits the gain of one request, which is the shard's CPU time. BBR's start overshoots a queue, which accounts for all above 1.04.
+A smaller send buffer prevents half of that, but `SO_SNDBUF` ends the kernel's tuning for the connection's life, and the next file may be large.
