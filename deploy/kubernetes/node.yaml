@@ -83,7 +83,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: metrics}
             periodSeconds: 2
-          resources:  # Each of a shard's ingest workers can add 160 MiB. `worker_count` sets their number.
+          resources:  # Each of a shard's ingest workers can add 200 MiB. `worker_count` sets their number.
             requests: {cpu: 250m, memory: 1Gi}
             limits: {memory: 2Gi}
           securityContext:

@@ -16,7 +16,7 @@ from egressgate.transport.timing import STALLED_UPLOAD_SECONDS
 # An idle loop iterates at once, so this limits only a saturated one. A slow sender reserves nothing.
 MAX_BYTES_PER_ITERATION = 256 * 2**10
 # Of the complete bodies whose requests have no reply yet, as when the disk is the bottleneck.
-MAX_UNANSWERED_BYTES = 32 * 2**20
+MAX_UNANSWERED_BYTES = 16 * 2**20
 # An upload that gains less in `STALLED_UPLOAD_SECONDS` loses its memory to those that wait for some.
 MIN_PROGRESS_BYTES = 16 * 2**10
 

@@ -24,6 +24,7 @@ from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import parse_address
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import Endpoint, call_endpoint
 from egressgate.transport.tls import create_client_context
@@ -81,6 +82,7 @@ class PidService(Router):
 def run_test_node(config, log_file, has_workers):
     sys.stderr = log_file.open("a", buffering=1)
     os.dup2(sys.stderr.fileno(), 2)
+    handshake_refusals.refusal_count = request_refusals.refusal_count = 0  # Inherited from earlier tests.
     workers = WorkerOptions(WORKER_COUNT, PidService) if has_workers else None
     binding = GroupBinding(GROUP)
     run_node(config, StateEchoService, binding=binding, require_client_certificate=False, workers=workers)
