@@ -204,8 +204,11 @@ def _build_row_vectors(query: Query, table: pa.Table, is_match: NDArray[np.bool_
 def check_values(
     query: Query, values: list[float], expected: NDArray[np.float64], unit_count: int, sigma: float = 0.0
 ) -> None:
-    """Raise ValueError unless `values` are within 7 sigma, plus two grid steps per unit, of `expected`."""
+    """Raise ValueError unless `values` are within 7 sigma, plus their rounding, of `expected`."""
     tolerance = 7 * sigma + 2 * unit_count * query.clip_norm * 2.0**-30
+    if query.payload_encoding != "int64":  # A block's step is at most twice its largest value over the range.
+        max_integer = np.iinfo(query.payload_encoding).max
+        tolerance += (np.abs(expected).max() + tolerance) / max_integer
     if len(values) != len(expected) or not np.abs(np.array(values) - expected).max() <= tolerance:
         raise ValueError(
             f"query {query.name!r}: got {values[:4]}, expected {expected[:4]} within {tolerance:g}"

@@ -10,10 +10,29 @@ The releaser hashed the totals, sent them, and the leader hashed them again, all
 3. The repeated request finds the payloads. If a charge or the window differs, they are discarded, and the client uploads again for other seeds.
 4. The files are hashed, written and copied in a task beside the sequencer, outside the append lock. The request is then admitted again. Only a request for the same key waits for it.
 
+## Measurements
+
+`python -m benchmarks.wide_release --encoding int8 --shape 41943040x1 --releases 1`, alternately for both commits, on 32 cores with a load of about 35. The old code had no announcement, so its time includes the draw.
+
+| | `290855e8` | `70e83b98` |
+| --- | --- | --- |
+| From the totals to the receipt, s | 2.9, 4.0, 3.9 | 1.5, 2.0 |
+| The leader's peak, MiB | 794 to 802 | 148, 152 |
+| The leader's CPU seconds | 2.7 to 3.3 | 1.4, 1.5 |
+| The releaser's CPU seconds | 1.2 to 1.7 | 0.6, 0.9 |
+
+The third new run has no time, because the benchmark's check of 7 sigma failed. It allowed nothing for the rounding of `int8`, which was up to 1.2 sigma there, and now does.
+With 134,217,728 values, the leader peaked at 206 MiB. The changes were not timed one by one, nor on a quiet machine.
+
+The target of 1.2 s is not met here. The same runs put the roofline at 0.7 to 0.8 s, of which 0.45 s is 336 MB of totals through TLS on one core at each end.
+The upload, the copy to a follower and the delivery follow each other, and a follower still fetches 512 KiB in a request and hashes the file twice. The leader also reads its file back for one more hash.
+
+## Options
+
 | Rejected | Why | Chosen |
 | --- | --- | --- |
 | Write each block to the file at once | The file's name covers its digests, so the store would need unnamed files, and a refused release would have touched the disk | The payload is an eighth of the totals, and at most 160 MiB |
-| Hash each block at once | Both digests of 42 MB take 27 ms on two threads, which is 2% of the release | Hash the whole payload |
-| Check the totals' SHA-256 | It needs the chunks in order, and took 0.2 s at each end. TLS protects each chunk, and the random `reading_id` keeps two readings apart | A releaser computes it only for a gate of 0.6.0 |
+| Hash each block at once | Both digests of 42 MB take about 27 ms on two threads, which is 2% of the release | Hash the whole payload |
+| Check the totals' SHA-256 | It needs the chunks in order, and about 0.2 s at each end. TLS protects each chunk, and the random `reading_id` keeps two readings apart | A releaser computes it only for a gate of 0.6.0 |
 | Send totals as int32 where they fit | The release's time, which the vendor sees, would depend on their magnitude | Always int64 |
 | Keep chunks that reach a new leader before the request | It is a second buffer, for a rare event | They are discarded. The window is an eighth of the totals, not a quarter, so a failover costs what it did |

@@ -36,3 +36,5 @@ The limit is now 256 values, so counts, sums and ordinary histograms keep the sa
 
 `test_native_sampler.py` follows the protocol's text in plain Python, with AES in ECB mode, for blocks that need further words, and compares both kernels with it.
 It also compares the kernels' decisions for rare proposals, and pins a digest of 144 blocks, because a replay of an old release must never change.
+
+Of 1,048,576,000 samples from 25 seeds, 66,540 lay beyond 4 sigma, 633 beyond 5 and 4 beyond 6. The expected counts are 66,419, 601 and 2.1. No independent tester has checked the new bits yet.

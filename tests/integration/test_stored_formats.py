@@ -147,7 +147,7 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
 
 
 @pytest.mark.parametrize("stored_cluster", ["format-1", "release-0.4.0"], indirect=True)
-def test_stored_log_moves_to_format_3_without_one_shard_member(stored_cluster):
+def test_stored_log_moves_to_the_newest_format_without_one_shard_member(stored_cluster):
     cluster, _ = stored_cluster
     cluster.restart_nodes()
     cluster.kill_nodes(cluster.list_members("shard-0")[-1])
@@ -235,7 +235,10 @@ def test_stored_payload_files_erasure_and_optimizer_state_continue(stored_cluste
 
     releases = [release | {"duplicate": True} for release in expected["release"]["releases"]]
     assert select_keys(release_day(1)["releases"], releases) == releases
+    assert cluster.run_as("owner", "policy", "activate-format")["log_format"] == 4
+    assert select_keys(release_day(1)["releases"], releases) == releases
     release_day(0)
+    assert cluster.run_as("auditor", "audit")["ok"]
     options = "--label", "third", "--recipe", cluster.directory / "recipe.toml"
     assert cluster.run_as("operator", "model", "merge", *options)["release_count"] == 2
     digests = [
