@@ -73,7 +73,7 @@ class RequestFuzzer:
 
         def record_raw(router, method, path, handler, roles, *arguments, **options) -> None:
             if path == DELIVER_CHUNKS.path:  # A worker verifies its signature without `add_signed`.
-                routes.append(Route(DELIVER_CHUNKS, method, path, (), handler.__self__._settings.shard))
+                routes.append(Route(DELIVER_CHUNKS, method, path, (), handler.__self__._shard))
             else:
                 routes.append(Route(None, method, path, tuple(sorted(roles or ())), None))
             add_raw(router, method, path, handler, roles, *arguments, **options)

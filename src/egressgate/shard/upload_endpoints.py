@@ -20,7 +20,7 @@ from egressgate.shard.site_access import SiteAccess
 from egressgate.shard.timing import COPY_WAIT_SECONDS
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_exception
-from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND, FairShare
+from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND, SMALL_BODY_BYTES, FairShare
 from egressgate.transport.heartbeats import hold_reply
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
@@ -92,15 +92,18 @@ class UploadEndpoints:
         ):
             raise NotFoundError(f"the mirror has no entry {delivery.index} with a file {delivery.file_index}")
         key, file = logged.key, logged.file
+        if size_bytes and self._waste_share.get_debt_seconds(key):
+            await self._waste_share.wait_for_turn(key)
+            replica.log.require_loaded()
         if logged.is_erased or not read.snapshot.is_file_needed(*position):
-            await self._charge_waste(key, size_bytes)
+            self._waste_share.charge_client(key, size_bytes)
             return ChunkDeliveryReply(indexes=[])
         if not size_bytes:
             with hold_reply(send_heartbeat, COPY_WAIT_SECONDS):
                 await replica.file_copier.wait_for_file(key, read.mirror.origin, position)
             replica.log.require_loaded()
         if self._store.files.open_store(key).has_file(file):
-            await self._charge_waste(key, size_bytes)
+            self._waste_share.charge_client(key, size_bytes)
             await replica.file_quorum.require_copies(read.snapshot, *position)
         replica.quota.reserve_upload(key, position)
         if size_bytes and (grant := await self._writes.grant_write(key, position, file)):
@@ -131,7 +134,7 @@ class UploadEndpoints:
             if (missing := await self._writes.accept_range(report.written)) is None:
                 return calls.UploadDecision()
             if is_repeated:
-                await self._charge_waste(grant.key, upload.size_bytes)
+                self._waste_share.charge_client(grant.key, upload.size_bytes, request_count=1)
             else:
                 self._replica.pending_forwards.record_upload(
                     grant.key, grant.position, is_finished=not missing
@@ -142,11 +145,15 @@ class UploadEndpoints:
         except Exception as error:
             return calls.UploadDecision(self._sign_reply(upload, encode_exception(error)))
         response = self._access.admission.add_reply_headers(DELIVER_CHUNKS, _encode_reply(upload, reply))
-        return calls.UploadDecision(self._sign_reply(upload, response), keeps_grant=bool(missing))
+        # Without a grant, the site's next request must wait for its shares.
+        is_cheap = len(upload.body) <= SMALL_BODY_BYTES and not self._waste_share.get_debt_seconds(grant.key)
+        return calls.UploadDecision(
+            self._sign_reply(upload, response), keeps_grant=bool(missing) and is_cheap
+        )
 
     async def _refuse_upload(self, refusal: calls.RefusedUpload, _: Request) -> Response:
         if refusal.key is not None:
-            await self._charge_waste(refusal.key, refusal.upload.size_bytes)
+            self._waste_share.charge_client(refusal.key, refusal.upload.size_bytes, request_count=1)
         return self._sign_reply(
             refusal.upload, Response(refusal.status, refusal.body, {"content-type": JSON_CONTENT_TYPE})
         )
@@ -186,13 +193,6 @@ class UploadEndpoints:
                     async with asyncio.timeout(timeout_seconds):
                         head = await self._heads.read_head(delivery, signer)
         return ChunkDeliveryReply(indexes=missing, head=head)
-
-    async def _charge_waste(self, key: str, size_bytes: int) -> None:
-        """Delay the reply, and so the site's next request, while the site exceeds its share."""
-        if size_bytes:
-            self._waste_share.charge_client(key, size_bytes, request_count=1)
-            if debt_seconds := self._waste_share.get_debt_seconds(key):
-                await asyncio.sleep(min(debt_seconds, COPY_WAIT_SECONDS))
 
     def _sign_reply(self, upload: calls.VerifiedUpload, response: Response) -> Response:
         return sign_reply(response, upload.digest, self._replica.settings.key)

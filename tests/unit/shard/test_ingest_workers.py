@@ -25,6 +25,7 @@ from egressgate.shard.quota import SiteQuota
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.service import ShardService
 from egressgate.transport.error_body import JSON_CONTENT_TYPE
+from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND
 from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials, sign_request, verify_reply
@@ -149,6 +150,28 @@ async def test_no_client_can_call_the_endpoints_for_workers(vendor):
         await call_endpoint(
             vendor.session.http, vendor.shards[0][0].url, worker_calls.TAKE_COPY_JOB, shard.Empty(), 5
         )
+
+
+@simulate_vendor()
+async def test_site_that_repeats_chunks_is_held_to_its_share_and_delays_no_other(vendor):
+    (site, index), (other_site, _) = [await deliver_entry(vendor, site=site) for site in vendor.sites]
+    repeated_bytes, deadline = 0, get_loop_seconds() + 2
+
+    async def repeat_chunks():
+        nonlocal repeated_bytes
+        while get_loop_seconds() < deadline:
+            with contextlib.suppress(UnavailableError):
+                await send_range(vendor, site, index, range(1))
+                repeated_bytes += CHUNK_SIZE_BYTES
+
+    async def upload_other_file():
+        await asyncio.sleep(1)
+        start_seconds = get_loop_seconds()
+        await send_range(vendor, other_site, index, range(CHUNK_COUNT))
+        assert get_loop_seconds() - start_seconds < 0.1
+
+    await asyncio.gather(upload_other_file(), *(repeat_chunks() for _ in range(8)))
+    assert 0 < repeated_bytes < 2 * CHUNK_BYTES_PER_SECOND
 
 
 @simulate_vendor(site_count=1)

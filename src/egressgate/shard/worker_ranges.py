@@ -1,0 +1,44 @@
+"""A worker's steps on one range of chunks: hashing, writing and reading it."""
+
+import asyncio
+import contextlib
+
+from egressgate.errors import VerificationError
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.shard import worker_calls as calls
+from egressgate.shard.payload_stores import RangeStore, WriteGrant
+
+# A worker also relays small requests, which wait while it hashes this many chunks, for about 1 ms.
+HASH_STEP_CHUNK_COUNT = 12
+
+
+async def verify_in_steps(file: PayloadFile, start: int, data: memoryview) -> range:
+    """Like `PayloadFile.verify_chunks`, but other tasks run meanwhile."""
+    chunks = file.find_chunks(start, len(data))
+    for index in chunks[::HASH_STEP_CHUNK_COUNT]:
+        if index > start:
+            await asyncio.sleep(0)
+        offset = (index - start) * CHUNK_SIZE_BYTES
+        file.verify_chunks(index, data[offset : offset + HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES])
+    return chunks
+
+
+async def write_range(
+    store: RangeStore, grant: WriteGrant, start: int, data: memoryview
+) -> calls.WrittenRange:
+    chunks, failure = grant.file.find_chunks(start, len(data)), None
+    try:
+        await store.write_range(grant, start, data)
+    except OSError as error:
+        failure = (error.errno or 0, error.strerror or type(error).__name__)
+    return calls.WrittenRange(grant, chunks.start, chunks.stop, failure)
+
+
+async def read_verified_range(store: RangeStore, key: str, file: PayloadFile, chunks: range) -> bytes:
+    """Return nothing unless a complete file has them intact. Only the state process can tell why not."""
+    with contextlib.suppress(OSError, VerificationError):
+        data = await store.read_range(key, file, chunks)
+        if await verify_in_steps(file, chunks.start, memoryview(data)) == chunks:
+            return data
+    return b""
