@@ -51,6 +51,7 @@ class _ProgressNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-p
     progress: tuple[float | None, float, str, bool, bool | None]
     heartbeat_seconds: float = 0.0
     is_lost: bool = False  # The leader has another clock, so it learns only whether the loss time has passed.
+    proxy_seconds: float = 0.0  # From the request's arrival to its monitor's proxy deadline.
 
 
 class _CancelNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-cancel/1"):
@@ -64,6 +65,7 @@ class _PendingRelay:
     size_bytes: int  # On the link that carries replication.
     progress: RequestProgress
     monitor: RequestMonitor
+    proxy_seconds: float = 0.0
 
 
 class RelayClient:
@@ -106,7 +108,8 @@ class RelayClient:
         request_id = self._random.getrandbits(63)
         # A follower that has the request reports its progress within half of MIN_OVERDUE_SECONDS.
         loss_seconds = MIN_OVERDUE_SECONDS + len(request.body) / MIN_BYTES_PER_SECOND
-        loss_time = asyncio.get_running_loop().time() + loss_seconds
+        start_time = asyncio.get_running_loop().time()
+        loss_time = start_time + loss_seconds
         progress = RequestProgress(
             None, pending_step=f"member {follower_id} did not answer", loss_time=loss_time
         )
@@ -115,6 +118,7 @@ class RelayClient:
         pending = _PendingRelay(follower_id, 0 if has_chunks else len(request.body), progress, monitor)
         self._pending[request_id] = pending
         monitor.read_progress = lambda: pending.progress
+        monitor.get_proxy_deadline = lambda: start_time + pending.proxy_seconds
         message = _RelayRequest(
             term,
             request_id,
@@ -148,6 +152,7 @@ class RelayClient:
             if send_time is None and progress.send_time is not None:
                 send_time = asyncio.get_running_loop().time()
             pending.progress = progress._replace(send_time=send_time)
+            pending.proxy_seconds = notice.proxy_seconds
             if notice.is_lost:
                 pending.monitor.wake_caller()
         return b""
@@ -195,9 +200,11 @@ class RelayServer:
         )
         task = asyncio.create_task(client.send_request(message.base_url, request, message.timeout_seconds))
         self._running[message.request_id], last_notice = (task, monitor), None
+        start_time = asyncio.get_running_loop().time()
         try:
             while not (await asyncio.wait((task,), timeout=MIN_OVERDUE_SECONDS / 2))[0]:
-                if (notice := _create_notice(message.request_id, monitor)) and notice != last_notice:
+                notice = _create_notice(message.request_id, monitor, start_time)
+                if notice and notice != last_notice:
                     last_notice = notice
                     node.notify_member(sender_id, msgspec.msgpack.encode(notice))
         finally:
@@ -219,8 +226,9 @@ class RelayServer:
         return b""
 
 
-def _create_notice(request_id: int, monitor: RequestMonitor) -> _ProgressNotice | None:
+def _create_notice(request_id: int, monitor: RequestMonitor, start_time: float) -> _ProgressNotice | None:
     if (progress := monitor.read_progress()) is None:
         return None
     is_lost = progress.loss_time <= asyncio.get_running_loop().time()
-    return _ProgressNotice(request_id, progress[:5], progress.heartbeat_seconds, is_lost)
+    proxy_seconds = max(0.0, monitor.get_proxy_deadline() - start_time)
+    return _ProgressNotice(request_id, progress[:5], progress.heartbeat_seconds, is_lost, proxy_seconds)

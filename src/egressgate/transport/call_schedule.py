@@ -8,6 +8,7 @@
    another path. A target gets no copy while the request may be in its queue.
 4. A candidate that failed is tried again after a backoff, and a busy one when it said.
 5. An attempt is timely while it gets heartbeats, so a request waits in a server's queue without a copy.
+   A tunnel that its proxy has opened late counts as one.
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
 8. An attempt with chunks is not slow for `chunk_seconds`, is lost later, and gets one copy at a time.
@@ -57,6 +58,7 @@ class ScheduledAttempt(Generic[Target]):
     is_overdue: bool = False
     has_connected: bool = False
     progress: RequestProgress | None = None
+    proxy_deadline: float = -math.inf  # Until then, it may be waiting in its proxy's queue.
     counted_transfer_seconds: float = 0.0  # The part of its progress that has postponed further copies.
 
     def get_loss_time(self) -> float:
@@ -204,8 +206,15 @@ class CallSchedule(Generic[Target]):
             each.is_overdue and self._targets[each.candidate.target].has_refused for each in attempts
         )
 
-    def record_progress(self, attempt: ScheduledAttempt[Target], progress: RequestProgress | None) -> None:
+    def record_progress(
+        self,
+        attempt: ScheduledAttempt[Target],
+        progress: RequestProgress | None,
+        proxy_deadline: float = -math.inf,
+    ) -> None:
         heartbeat_deadline, attempt.progress = self._get_heartbeat_deadline(attempt), progress
+        if proxy_deadline > attempt.start_time + MIN_REPEAT_SECONDS:
+            attempt.proxy_deadline, self.has_live_server = proxy_deadline, True
         if self._get_heartbeat_deadline(attempt) > heartbeat_deadline:
             attempt.is_overdue = False
             self._last_heartbeat_deadline = self._get_heartbeat_deadline(attempt)
@@ -414,6 +423,9 @@ class CallSchedule(Generic[Target]):
     def _get_due_time(self, attempt: ScheduledAttempt[Target], now: float) -> float:
         if attempt.is_overdue:
             return math.inf
+        return max(self._compute_latency_due_time(attempt, now), self._get_heartbeat_deadline(attempt))
+
+    def _compute_latency_due_time(self, attempt: ScheduledAttempt[Target], now: float) -> float:
         delay_seconds = min(self._delay_seconds + attempt.backoff_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         # Until a server is known to be alive, the call has a short timeout, which a hedge must precede.
         if attempt.may_have_arrived() and self.has_live_server:
@@ -440,13 +452,10 @@ class CallSchedule(Generic[Target]):
 
     def _get_heartbeat_deadline(self, attempt: ScheduledAttempt[Target]) -> float:
         """Heartbeats carry no signature, so the other targets get the second half of the call's time."""
-        if (
-            (progress := attempt.progress) is None
-            or progress.send_time is None
-            or not progress.heartbeat_seconds
-        ):
-            return -math.inf
-        return min(progress.send_time + progress.heartbeat_seconds, (self._start_time + self._deadline) / 2)
+        deadline, progress = attempt.proxy_deadline, attempt.progress
+        if progress is not None and progress.send_time is not None and progress.heartbeat_seconds:
+            deadline = max(deadline, progress.send_time + progress.heartbeat_seconds)
+        return min(deadline, (self._start_time + self._deadline) / 2)
 
     def _has_failed(self, candidate: Candidate[Target]) -> bool:
         """A target's failure also counts for its suspect paths, so an outage costs one request a target."""

@@ -221,7 +221,7 @@ class _RunningCall(Generic[Target, Answer]):
     def report_progress(self, schedule: CallSchedule[Target]) -> None:
         self._has_new_progress = False
         for scheduled, monitor in self._attempts.values():
-            schedule.record_progress(scheduled, monitor.read_progress())
+            schedule.record_progress(scheduled, monitor.read_progress(), monitor.get_proxy_deadline())
 
     def get_transfer_extension_seconds(self, schedule: CallSchedule[Target]) -> float:
         """Allow twice a transfer's time, because one that stalls is repeated only after that long."""

@@ -66,6 +66,8 @@ class PooledHttpClient:
         start_line = f"{request.method} {route.path_prefix}{request.path} HTTP/1.1"
         head = encode_head(start_line, headers)
         monitor = request.monitor or RequestMonitor()
+        if route.proxy_url is not None:
+            monitor.get_proxy_deadline = lambda: self._connector.proxy_queue.end_time
         if request.needs_new_connection:
             pool.close_idle_connections()
         connection = idle_connection = pool.take_idle_connection(failover.used_connections)

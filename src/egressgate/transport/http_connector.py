@@ -16,6 +16,7 @@ from egressgate.transport.http_connection import ClientConnection, TunnelConnect
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.loss_detector import LossDetector, get_acknowledgement_timeout
+from egressgate.transport.proxy_queue import ProxyQueue
 from egressgate.transport.redaction import redact_url
 from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.sockets import enable_keepalive, race_addresses, read_transfer_state
@@ -67,6 +68,7 @@ class Connector:
     context: ReloadableContext
     server_roles: Sequence[str] | None
     resolver: Resolver = field(default_factory=Resolver)
+    proxy_queue: ProxyQueue = field(default_factory=ProxyQueue)
 
 
 class Handshake:
@@ -216,6 +218,7 @@ class Handshake:
             response = await tunnel.send_message(head, b"", deadline)
             if not 200 <= response.status < 300 or tunnel.transport.is_closing():
                 raise ConnectionRefusedError(f"CONNECT ended with HTTP status {response.status}")
+            self._connector.proxy_queue.record_tunnel(self._connect_time, self._loop.time())
             connection = ClientConnection(detector)
             connection.connection_made(tunnel.transport)  # A failed handshake reports to `connection`.
             transport = await self._loop.start_tls(

@@ -99,6 +99,8 @@ class RequestMonitor:
     """Connects a caller with the `HttpClient` that sends its request. A client may ignore it."""
 
     read_progress: Callable[[], RequestProgress | None] = lambda: None  # Set by the client.
+    # Set by the client: until when the request may be waiting in a proxy's queue, in loop time.
+    get_proxy_deadline: Callable[[], float] = lambda: -math.inf
     # Set by the caller. The client calls it at a heartbeat, and if `loss_time` is unusually early.
     wake_caller: Callable[[], None] = lambda: None
     closes_on_cancel: bool = False  # Set by the caller. Otherwise the connection is kept for a later request.

@@ -17,6 +17,8 @@ MIN_CHUNK_OVERDUE_SECONDS = 1.0
 MAX_CHUNK_OVERDUE_SECONDS = 6.0
 # Without a previous request, its bytes add their time at this rate: two requests that share 1 Mbit/s.
 MIN_CHUNK_BYTES_PER_SECOND = 62.5e3
+# A proxy that has opened a tunnel late postpones hedges by at most this. The cause may have been an outage.
+MAX_PROXY_QUEUE_SECONDS = 10.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.
 MIN_BYTES_PER_SECOND = 100e3
 # While a transfer and its copy together have this rate, a further copy would only take a share of their link.
