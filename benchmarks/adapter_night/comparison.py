@@ -2,8 +2,9 @@
 
     python -m benchmarks.adapter_night.comparison --peer-python /tmp/peers/bin/python
 
-"flower" sends float32. "flower-int8" and "tcp" send one byte for each value, as egressgate does. The time
-runs from a common send time until the server has a site's tensors, so it compares with `--forms serve`.
+"flower" sends float32. The others send one byte for each value, as egressgate does, and "tcp-bbr" uses its
+congestion control. The time runs from a common send time until the server has a site's tensors, so it
+compares with `--forms serve`.
 """
 
 import argparse
@@ -24,7 +25,7 @@ from benchmarks.adapter_night.inputs import AdapterSite, build_shapes
 from benchmarks.adapter_night.upload_job import UploadJob
 
 _FLOWER_MODULE, _TCP_MODULE = "benchmarks.flower_peer.upload", "benchmarks.adapter_night.tcp_upload"
-SYSTEMS = ("tcp", "flower", "flower-int8")
+SYSTEMS = ("tcp", "tcp-bbr", "flower", "flower-int8")
 
 
 def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,11 +61,12 @@ def start_program(
         dtype="float32" if system == "flower" else "int8",
         certificate_file=str(directory / "upload.pem"),
         key_file=str(directory / "upload.key"),
+        uses_bbr=system == "tcp-bbr",
         round_count=arguments.rounds,
         idle_seconds=arguments.idle_seconds,
     )
     python, module = (
-        (sys.executable, _TCP_MODULE) if system == "tcp" else (arguments.peer_python, _FLOWER_MODULE)
+        (sys.executable, _TCP_MODULE) if "tcp" in system else (arguments.peer_python, _FLOWER_MODULE)
     )
     environment = os.environ | {
         "FLWR_HOME": str(directory / "flower"),

@@ -19,6 +19,8 @@ def count_upload_bytes(job: UploadJob) -> int:
 
 def run_client(job: UploadJob) -> None:
     with socket.create_connection((job.server_host, PORT), TIMEOUT_SECONDS) as connection:
+        if job.uses_bbr:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         connection.sendall(b"\n")
         for line in connection.makefile():
             time.sleep(max(0, float(line) - time.time()))

@@ -26,6 +26,7 @@ class UploadJob:
     certificate_file: str
     key_file: str
     round_count: int
+    uses_bbr: bool  # Instead of the links' CUBIC.
     idle_seconds: float  # From the server's instruction to the send time that it names.
 
 

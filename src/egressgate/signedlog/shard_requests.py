@@ -85,10 +85,14 @@ class ShardRequests(OutboundPaths):
         self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
 
     def open_mirror_connection(self, chunk_count: int = 0) -> None:
-        """Prepare the connections for `chunk_count` chunks, at the replica that a delivery goes to first."""
+        """Prepare the connections for `chunk_count` chunks, at the two replicas that a delivery prefers.
+
+        The witnesses' replies may yet show that the first one's host is slow.
+        """
         if (mirror := self._get_chain().enrolment.mirror) is not None:
             connection_count = self._paths[mirror.shard].count_connections(chunk_count)
-            self._environment.open_connection(self._list_mirror_urls(mirror)[0], connection_count)
+            for url in self._list_mirror_urls(mirror)[:2]:
+                self._environment.open_connection(url, connection_count)
 
     def has_suspect_mirror(self) -> bool:
         """Return whether deliveries avoid the direct path to any replica of the shard."""

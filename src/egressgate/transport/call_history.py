@@ -29,6 +29,10 @@ class Candidate(NamedTuple, Generic[Target]):
     via: int | None = None  # The ID of the replica that relays the request; None is the direct path.
 
 
+def _get_host(target: Hashable) -> str | None:
+    return urlsplit(str(target)).hostname
+
+
 class ChunkLatency:
     """The latency of the last request with chunks, which decides when the next one is overdue."""
 
@@ -67,15 +71,26 @@ class CallHistory:
         self._latencies_seconds: dict[Hashable, tuple[float, float]] = {}
         self._sort_keys: dict[Hashable, float] = defaultdict(random_source.random)
         self._lost_hosts: set[str] = set()  # Since the last reply of a shuffled target.
+        self._lagging_hosts: set[str | None] = set()  # In the last call that went to all targets.
         self.chunk_latency = ChunkLatency()
 
     def shuffle_targets(self, targets: Iterable[Target]) -> list[Target]:
         """Return `targets` in this client's own constant order, which spreads a fleet over them.
 
-        A host that has just lost a request comes last, because a witness and a shard replica may share it.
+        A witness and a shard replica may share a host. So a host comes last if it has just lost a request,
+        or has lagged behind the other witnesses' hosts.
         """
-        shuffled = sorted(targets, key=self._sort_keys.__getitem__)
-        return sorted(shuffled, key=lambda each: urlsplit(str(each)).hostname in self._lost_hosts)
+
+        def rank_target(target: Target) -> tuple[bool, bool, float]:
+            host = _get_host(target)
+            return host in self._lost_hosts, host in self._lagging_hosts, self._sort_keys[target]
+
+        return sorted(targets, key=rank_target)
+
+    def record_host_lag(self, candidate: Candidate[Any], *, is_lagging: bool) -> None:
+        if candidate.via is None:
+            update_hosts = self._lagging_hosts.add if is_lagging else self._lagging_hosts.discard
+            update_hosts(_get_host(candidate.target))
 
     def is_path_suspect(self, via: int | None) -> bool:
         return len(self._silent_targets_by_path[via]) >= PATH_FAILURE_COUNT
@@ -111,7 +126,7 @@ class CallHistory:
 
     def record_loss(self, candidate: Candidate[Any]) -> None:
         """Note that the kernel of its host has stopped acknowledging packets."""
-        if candidate.via is None and (host := urlsplit(str(candidate.target)).hostname):
+        if candidate.via is None and (host := _get_host(candidate.target)):
             self._lost_hosts.add(host)
 
     def record_silence(self, candidate: Candidate[Any]) -> None:

@@ -30,6 +30,7 @@ from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import (
     HANDSHAKE_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
+    MAX_HOST_LAG_SECONDS,
     MIN_BYTES_PER_SECOND,
     MIN_CHUNK_OVERDUE_SECONDS,
     MIN_OVERDUE_SECONDS,
@@ -122,6 +123,7 @@ class CallSchedule(Generic[Target]):
     ) -> None:
         self.running: list[ScheduledAttempt[Target]] = []
         self.has_live_server = False  # A server has shown that it is alive, but slow or busy.
+        self.lag_time = math.inf  # In a call to all targets, one that has not replied by then lags.
         self._history = history
         self._candidates = candidates
         self._deadline = deadline
@@ -245,10 +247,18 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         state = self._targets[attempt.candidate.target]
         self._needed_count -= not state.is_answered
+        if self._fan_out == "all":
+            self.lag_time = min(self.lag_time, now + MAX_HOST_LAG_SECONDS)
+            self._history.record_host_lag(attempt.candidate, is_lagging=now > self.lag_time)
         # A straggler that lags by more has not recovered. A target's second path may have had to connect.
         if now <= self._end_time + (MIN_REPEAT_SECONDS if state.is_answered else MIN_OVERDUE_SECONDS):
             self._history.record_reply(attempt.candidate, is_first=not state.is_answered)
         state.is_answered, state.busy_candidate = True, None
+
+    def record_lagging_attempts(self) -> None:
+        """Call this at `lag_time`, because the next call may start before these attempts end."""
+        for attempt in self._list_pending_attempts():
+            self._history.record_host_lag(attempt.candidate, is_lagging=True)
 
     def record_success(self, latency_seconds: float, now: float) -> None:
         """End the call. `latency_seconds` is that of the reply that completed it."""
@@ -447,7 +457,8 @@ class CallSchedule(Generic[Target]):
         if self._latencies_seconds is not None and not self._has_overdue_attempt:
             # A transfer that used to be faster gets one rival, in case only this target's link is slow.
             extension_seconds = min(extension_seconds, 2 * max(self._latencies_seconds))
-        queue_seconds = self._queue_seconds if progress.is_acknowledged else 0.0
+        # On a long path the acknowledgement is still on its way. If it is missing, the attempt becomes lost.
+        queue_seconds = 0.0 if progress.is_acknowledged is None else self._queue_seconds
         return progress.send_time + max(extension_seconds + delay_seconds, queue_seconds)
 
     def _get_heartbeat_deadline(self, attempt: ScheduledAttempt[Target]) -> float:

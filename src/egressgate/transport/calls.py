@@ -323,10 +323,16 @@ class _RunningCall(Generic[Target, Answer]):
 
     async def finish_attempts(self, schedule: CallSchedule[Target], deadline: float) -> None:
         try:
-            while self.collect_outcomes(schedule) < deadline and self._attempts:
-                await self.wait_for_outcome(deadline)
+            if schedule.lag_time < deadline:
+                await self._collect_outcomes_until(schedule, schedule.lag_time)
+                schedule.record_lagging_attempts()
+            await self._collect_outcomes_until(schedule, deadline)
         finally:
             self.cancel_attempts(closes_connections=True)
+
+    async def _collect_outcomes_until(self, schedule: CallSchedule[Target], end_time: float) -> None:
+        while self.collect_outcomes(schedule) < end_time and self._attempts:
+            await self.wait_for_outcome(end_time)
 
     def cancel_attempts(self, *, closes_connections: bool) -> None:
         """Closing ends a redundant upload, lets the server drop the work, and frees a dead connection."""

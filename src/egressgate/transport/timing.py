@@ -39,6 +39,8 @@ POLL_INTERVAL_SECONDS = 0.1
 STRAGGLER_SECONDS = 0.5
 # The same for a new leader that may have lost entries. It is shorter, because releases wait for it.
 ROLLBACK_STRAGGLER_SECONDS = 0.1
+# A host lags if it answers a request to all this much later than the first. Healthy hosts differ by less.
+MAX_HOST_LAG_SECONDS = 0.05
 # A quorum whose clocks are on both sides of midnight waits this long for a further signer, which may hang.
 DATE_STRAGGLER_SECONDS = 1.5
 
