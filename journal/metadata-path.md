@@ -9,3 +9,5 @@ On one machine and without payload files, 340 scripted sites have their cosignat
 1. Which of a gate's requests wait, and do they wait in the network or in a server?
 2. What remains when four shards take away the limit of one core?
 3. What does plain TCP achieve through the same links, now that the vendor's is shaped?
+
+**The questions for a second run,** with ingest workers: what is the next bottleneck, and what does avoiding a host with lagging witnesses gain when a vendor machine is slow?
