@@ -215,8 +215,9 @@ class CallSchedule(Generic[Target]):
         proxy_deadline: float = -math.inf,
     ) -> None:
         heartbeat_deadline, attempt.progress = self._get_heartbeat_deadline(attempt), progress
-        if proxy_deadline > attempt.start_time + MIN_REPEAT_SECONDS:
-            attempt.proxy_deadline, self.has_live_server = proxy_deadline, True
+        is_queued = proxy_deadline > attempt.start_time + MIN_REPEAT_SECONDS
+        attempt.proxy_deadline = proxy_deadline if is_queued else -math.inf
+        self.has_live_server |= is_queued
         if self._get_heartbeat_deadline(attempt) > heartbeat_deadline:
             attempt.is_overdue = False
             self._last_heartbeat_deadline = self._get_heartbeat_deadline(attempt)

@@ -113,6 +113,8 @@ class PooledHttpClient:
             cause = error.strerror or str(error) or type(error).__name__
             error_type = UnavailableError if idle_connection is None else StaleConnectionError
             raise error_type(f"the request to {base_url}{proxy_text} failed: {cause}") from None
+        if route.proxy_url is not None:
+            self._connector.proxy_queue.record_reply(now, loop.time())
         if response.status == 403 and isinstance(self._config, TlsConfig):
             pool.close_idle_connections()  # They may have a certificate that was revoked and reloaded since.
         if request.needs_new_connection and (stall_time := pool.get_wait_start_time()) < now:

@@ -17,8 +17,14 @@ class ProxyQueue:
         self._newest_start_time = -math.inf
 
     def record_tunnel(self, start_time: float, now: float) -> None:
-        """A tunnel that a newer one has overtaken waited for its server, and not in a queue."""
+        self._record_latency(start_time, now, now + MAX_PROXY_QUEUE_SECONDS)
+
+    def record_reply(self, start_time: float, now: float) -> None:
+        """A quick reply disproves a queue. A late one proves none, because its server may have been slow."""
+        self._record_latency(start_time, now, self.end_time)
+
+    def _record_latency(self, start_time: float, now: float, max_end_time: float) -> None:
+        """Whatever was overtaken waited for its server, and not in a queue."""
         if start_time >= self._newest_start_time:
             self._newest_start_time = start_time
-            # A request and its reply each pass the queue.
-            self.end_time = now + min(2 * (now - start_time), MAX_PROXY_QUEUE_SECONDS)
+            self.end_time = min(now + 2 * (now - start_time), max_end_time)  # Each direction has a queue.

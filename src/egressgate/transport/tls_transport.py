@@ -17,6 +17,8 @@ READ_SIZE_BYTES = 256 * 2**10
 # A slow upload wakes the process once for this much, and not for each packet. It is a quarter of Linux's
 # initial receive buffer, so the window stays open.
 MAX_LOW_WATER_BYTES = 32 * 2**10
+# Linux's own tuning can keep a distant sender at a window of 64 KiB. This one carries 130 Mbit/s at 250 ms.
+MAX_RESERVED_WINDOW_BYTES = 4 * 2**20
 SHUTDOWN_TIMEOUT_SECONDS = 30.0  # As in asyncio.
 # From RFC 8446, section 5. A record's header has its type, a version, and the size of the rest.
 _HEADER_BYTES, _MAX_PLAINTEXT_BYTES, _MAX_CIPHERTEXT_BYTES = 5, 2**14, 2**14 + 256
@@ -55,16 +57,28 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._partial_record = b""
         self._is_established = self._is_closing = False
         self._read_size_bytes, self._low_water_bytes = READ_SIZE_BYTES, 1
+        self._window_bytes = 2 * MAX_LOW_WATER_BYTES
 
     def expect_plaintext(self, size_bytes: int) -> None:
         """Declare that `protocol` waits for `size_bytes` more. At most one record beyond them is read."""
         self._read_size_bytes = size_bytes + _HEADER_BYTES + _MAX_CIPHERTEXT_BYTES
-        low_water_bytes = min(max(size_bytes - len(self._partial_record), 1), MAX_LOW_WATER_BYTES)
-        if low_water_bytes != self._low_water_bytes and not self._tcp.is_closing():
-            self._low_water_bytes = low_water_bytes
-            self._tcp.get_extra_info("socket").setsockopt(
-                socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes
-            )
+        self._open_window(min(size_bytes, MAX_RESERVED_WINDOW_BYTES))
+        self._set_low_water_mark(min(max(size_bytes - len(self._partial_record), 1), MAX_LOW_WATER_BYTES))
+
+    def _open_window(self, size_bytes: int) -> None:
+        """Let the peer have `size_bytes` in flight. See journal/metadata-path.md.
+
+        Linux enlarges the receive buffer to hold a low-water mark. SO_RCVBUF would end its own tuning, and
+        is limited by `net.core.rmem_max`. A paused body stays with its sender.
+        """
+        if size_bytes > self._window_bytes and self._tcp.is_reading():
+            self._window_bytes = size_bytes
+            self._set_low_water_mark(size_bytes)
+
+    def _set_low_water_mark(self, size_bytes: int) -> None:
+        if size_bytes != self._low_water_bytes and not self._tcp.is_closing():
+            self._low_water_bytes = size_bytes
+            self._tcp.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size_bytes)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._tcp = cast(asyncio.Transport, transport)

@@ -37,6 +37,7 @@ class StarvedProxy:
         queue.record_tunnel(start_time, get_loop_seconds())
         for _ in range(2):  # The TLS handshake, and the request.
             await self._use_cpu(self._tunnel_seconds / 10)
+        queue.record_reply(start_time, get_loop_seconds())
 
     async def _use_cpu(self, seconds: float) -> None:
         self._idle_time = max(self._idle_time, get_loop_seconds()) + seconds
@@ -69,6 +70,15 @@ def test_tunnel_that_waited_for_an_outage_postpones_hedges_little() -> None:
     queue.record_tunnel(start_time=51, now=51.25)
     queue.record_tunnel(start_time=1, now=52)
     assert queue.end_time == 51.75
+
+
+@pytest.mark.parametrize("reply_time", [4, 9], ids=["during the pause", "after it"])
+def test_tunnel_to_a_paused_server_postpones_no_hedge_once_another_server_replies(reply_time: float) -> None:
+    queue = ProxyQueue()
+    events = [(8, queue.record_tunnel, 0), (reply_time, queue.record_reply, reply_time - 0.01)]
+    for now, record_event, start_time in sorted(events):
+        record_event(start_time, now)
+    assert queue.end_time < reply_time + 0.1
 
 
 def test_client_reports_the_proxy_deadline_after_a_tunnel_has_opened() -> None:
