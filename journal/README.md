@@ -175,6 +175,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 
 - [event-loop-results](event-loop-results.md): No result passes through `asyncio.run`
 - [where-the-time-goes](where-the-time-goes.md): Where the time of an adapter night goes
+- [metadata-path](metadata-path.md): Why entries reached the shard late, and distant sites were last
+- [starved-proxies](starved-proxies.md): Why a cluster collapsed on one core
 - [cold-operations](cold-operations.md): The cost of a commit, a barrier and an RPC with cold caches
 - [command-times](command-times.md): Command times, and what `--timeout` bounds
 - [comparisons](comparisons.md): Comparisons with Tessera, etcd and Flower, and interoperability

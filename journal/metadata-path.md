@@ -1,13 +1,42 @@
-# Why entries reached the shard late
+# Why entries reached the shard late, and distant sites were last
 
 **Problem.** In the adapter night of 0.6.0 on separate machines, half of the sites had committed after 1.0 s, but their entries were on the shard only after 3.1 s. The whole night may take 5.7 s.
-
 On one machine and without payload files, 340 scripted sites have their cosignatures and their receipts after 0.57 s (`vendor_load night`). So the delay needs the payloads, the links or both.
 
-**The questions for separate machines.** With 340 real gates, the vendor and the emulated links do not fit in 32 cores, so one machine cannot answer these:
+**The questions for separate machines.** With 340 real gates, the vendor and the emulated links do not fit in 32 cores. Which of a gate's requests wait, and where? What remains without the limit of one core?
+Each gate logged the times of its requests, and each server those of its handlers. [Another entry](where-the-time-goes.md) has the layout and the final figures.
 
-1. Which of a gate's requests wait, and do they wait in the network or in a server?
-2. What remains when four shards take away the limit of one core?
-3. What does plain TCP achieve through the same links, now that the vendor's is shaped?
+## Entries waited behind chunks
 
-**The questions for a second run,** with ingest workers: what is the next bottleneck, and what does avoiding a host with lagging witnesses gain when a vendor machine is slow?
+| One night each; seconds from the start, at the median and 90% | Committed | Cosigned | Entries stored | Receipt, at the median and p99 |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 1.12, 1.49 | 1.26, 1.66 | 2.58, 5.05 | 10.4, 15.3 |
+| 0.6.0 with four shards | 1.24, 1.60 | 1.42, 1.83 | 1.79, 2.50 | 5.1, 9.1 |
+| The first ingest workers | 1.14, 1.41 | 1.32, 1.65 | 1.79, 2.51 | 4.0, 7.6 |
+
+**Wrong guesses:** the witnesses, which answered within 0.03 s of a round trip on healthy machines; handshakes; and the majority's read. With 0.6.0, a delivery spent 0.4 s in its handler and as long again before it, in an event loop that chunks filled.
+With workers, its handler takes 0.04 s on a healthy machine.
+
+## What the traces showed next
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| **A quarter of the uploads at 250 ms never left a receive window of about 57 KB** | They took 4.6 to 5.5 s at any link rate, and were exactly those without a retransmission. The others took 2.3 to 3.1 s at 10 Mbit/s or more | The server enlarges the buffer when it starts to read a large body |
+| **A third of the sites stayed with a slow machine** | Other tenants took up to 57% of one. With four shards, a tenth of the sites at 20 ms then needed over 7.5 s, against a median of 3.6 s | A gate prefers replicas on hosts whose witnesses keep up |
+| Every site at 250 ms hedged its first deliveries | The hedge was due after 0.2 s, before the acknowledgement could return. 340 sites sent 536 requests, and closed warm connections | Only the loss detector judges unacknowledged bytes |
+
+**The window.** Linux 7.3 tunes it by the bytes that are read in a round trip, and a packet that arrives out of order enlarges it too. Why the tuning stuck was not traced, and it did not stick on one machine.
+There, the window still limited a distant upload for 0.1 to 0.6 s, and now does so for at most 0.1 s. `SO_RCVBUF` would end the tuning, and an unprivileged process gets at most `net.core.rmem_max`. A momentary `SO_RCVLOWAT` has neither drawback.
+
+**The slow machine.** An adapter is one request, so a trial of another replica comes too late. But each gate asks every witness twice before its first byte leaves, and `vendor init` puts witnesses and replicas on the same hosts.
+On the slow machine they answered after 0.2 to 0.5 s, and elsewhere after 0.01 s. A host now comes last while it answers over 0.05 s later than the first. A gate keeps connections to two replicas, so that the change costs no handshake.
+Where witnesses have hosts of their own, this does nothing. By itself, with one machine at a quarter of its speed, in one night each:
+
+| | Entries stored: 90%, p99 | Receipt: median, p99 | Requests with chunks to the slow machine |
+| --- | --- | --- | --- |
+| Without | 3.9, 5.2 | 6.1, 9.8 | About a third |
+| With | 2.7, 3.2 | 5.0, 8.7 | 6 of 374 |
+
+## Rejected
+
+The roster's proof could overlap the reading, and save distant sites 0.27 s. It would show the vendor [how long the reading takes](roster-proof.md).
