@@ -34,7 +34,7 @@ Where witnesses have hosts of their own, this does nothing. By itself, with one 
 
 | | Entries stored: 90%, p99 | Receipt: median, p99 | Requests with chunks to the slow machine |
 | --- | --- | --- | --- |
-| Without | 3.9, 5.2 | 6.1, 9.8 | About a third |
+| Without | 3.9, 5.2 | 6.1, 9.8 | 72 of 403 |
 | With | 2.7, 3.2 | 5.0, 8.7 | 6 of 374 |
 
 ## Rejected
