@@ -22,6 +22,10 @@ The send journals of 0.6.0 list every range, so they show which were sent twice,
 Time alone cannot tell a slow replica from a slow uplink or a busy vendor. So `replica_race.py` replaced the hedge: it sends a *different* range to a second replica, and compares.
 The shard now also waits for a copy that advances. The fourth case then sent 1.06 to 1.13 copies. In the traced runs, the remainder was trial ranges that the second replica had accepted, and had not forwarded in time.
 
+**The fifth case became worse.** That link drops a quarter of all packets, because the least windows of its hundreds of connections exceed its queue. The journals now list 1.65 copies in two runs, but count a cancelled request in full.
+The link itself carried 1.17 copies, against 1.06 with 0.6.0, and the last site took 52 to 53 s, where all but one had taken under 49 s. The race cancelled a fifth of the hedged chunks.
+The others probably belong to connections that were silent for over a second, which `call_schedule.py` takes for lost, and whose requests are now larger. A longer wait there would delay the failover from a dead replica; it was not tried.
+
 | Rejected | Why |
 | --- | --- |
 | Spreading every file over all replicas (not built) | No replica sees the last two ranges together, so the receipt needs another round trip |
