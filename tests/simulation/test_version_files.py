@@ -134,6 +134,18 @@ async def test_each_reader_and_each_replica_gets_one_copy(deployment: Deployment
 
 
 @simulate_deployment
+async def test_workers_copy_a_model_between_the_shards_replicas(
+    deployment: Deployment, _: SiteClients
+) -> None:
+    await start_with_large_version(deployment)
+    await asyncio.sleep(5)
+    hosts = deployment.shard_hosts
+    copied_bytes = sum(host.workers.collect_metric("shard_copied_bytes_total") for host in hosts)
+    assert 2 <= copied_bytes / MODEL_SIZE_BYTES < 2.1
+    assert not any(host.program.replica.peer_files.served_range_count for host in hosts)
+
+
+@simulate_deployment
 async def test_pull_over_a_long_link_transfers_one_copy(deployment: Deployment, _: SiteClients) -> None:
     await start_with_large_version(deployment)
     traffic = Traffic(deployment)

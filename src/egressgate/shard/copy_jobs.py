@@ -31,13 +31,16 @@ class CopyJobs:
         self._untaken_jobs: dict[int, CopyJob] = {}  # By ID, the oldest first.
         self._results: dict[int, asyncio.Future[WrittenRange | None]] = {}  # By ID.
 
-    async def copy_chunks(self, grant: WriteGrant, member_id: int, indexes: list[int]) -> None:
+    async def copy_chunks(
+        self, grant: WriteGrant, member_id: int, indexes: list[int], *, is_staged: bool
+    ) -> None:
         """Return once the chunks are accepted, or after the first job that fails."""
         ranges = collections.deque(_split_into_ranges(indexes))
 
         async def run_jobs() -> None:
             while ranges:
-                if not await self._run_job(grant, member_id, ranges.popleft()):
+                written = await self._run_job(grant, member_id, ranges.popleft())
+                if written is None or await self._writes.accept_range(written, is_staged=is_staged) is None:
                     ranges.clear()
 
         tasks = [asyncio.create_task(run_jobs()) for _ in range(min(len(ranges), MAX_JOB_COUNT // 2))]
@@ -59,10 +62,11 @@ class CopyJobs:
             future.set_result(result.written)
         return Empty()
 
-    async def _run_job(self, grant: WriteGrant, member_id: int, chunks: range) -> bool:
+    async def _run_job(self, grant: WriteGrant, member_id: int, chunks: range) -> WrittenRange | None:
         loop, job_id = asyncio.get_running_loop(), next(self._job_ids)
         async with self._job_slots:
-            future = self._results[job_id] = loop.create_future()
+            future: asyncio.Future[WrittenRange | None] = loop.create_future()
+            self._results[job_id] = future
             self._untaken_jobs[job_id] = CopyJob(job_id, member_id, grant, chunks.start, chunks.stop)
             self._changes.notify_waiters()
             try:
@@ -73,9 +77,9 @@ class CopyJobs:
                 del self._results[job_id]
                 self._untaken_jobs.pop(job_id, None)
         if not future.done() or (written := future.result()) is None:
-            return False
+            return None
         self.reply_times[member_id] = loop.time()
-        return await self._writes.accept_range(written) is not None
+        return written
 
 
 def _split_into_ranges(indexes: list[int]) -> Iterator[range]:

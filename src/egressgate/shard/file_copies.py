@@ -105,6 +105,15 @@ class FileCopier:
         if not await self.open_changes(key).wait_until(lambda: not is_arriving(), COPY_WAIT_SECONDS):
             raise UnavailableError(f"the files of entry {position[1]} are being copied from a peer")
 
+    async def copy_in_workers(
+        self, peer: Peer, key: str, position: Position, file: PayloadFile, *, is_staged: bool
+    ) -> None:
+        """Copy what the workers can of a file that `peer` has whole. The caller has checked for space."""
+        uses_workers = self.jobs.has_workers and _has_workers(peer)
+        if uses_workers and (grant := await self.writes.grant_write(key, position, file)):
+            missing = await self.writes.list_missing_chunks(key, position, file)
+            await self.jobs.copy_chunks(grant, peer.member_id, missing, is_staged=is_staged)
+
     def _is_advancing(self, peer: Peer, copy: _Copy) -> bool:
         progress_time = max(copy.progress_time, self.jobs.reply_times[peer.member_id])
         return peer not in self._quorum.silent_peers and (
@@ -165,10 +174,7 @@ class FileCopier:
             self._require_space(key, position)
             self._quota.reserve_copy(key, position)
             store = self._store.files.open_store(key)
-            uses_workers = self.jobs.has_workers and _has_workers(peer)
-            if uses_workers and (grant := await self.writes.grant_write(key, position, file)):
-                missing = await self.writes.list_missing_chunks(key, position, file)
-                await self.jobs.copy_chunks(grant, peer.member_id, missing)
+            await self.copy_in_workers(peer, key, position, file, is_staged=False)
             # The state processes copy from 0.6.0, over a slow link, and from a source that has lost a chunk.
             if not store.has_file(file):
                 await self._peer_files.fetch_file(store, file, [peer.member_id])

@@ -173,14 +173,19 @@ class ShardFileRepairer:
             )  # It charges a whole copy of a lost file, and deletes a partial one.
         return is_complete
 
-    async def write_chunks(self, logged: LoggedFile, start: int, data: bytes) -> list[int]:
-        """Store a range of a file that precedes its leaf, and return the chunks that this replica lacks."""
+    async def write_chunks(
+        self, logged: LoggedFile, start: int, data: bytes, holder: Peer | None = None
+    ) -> list[int]:
+        """Store a range of a file that precedes its leaf, and return the chunks that this replica lacks.
+
+        Without `data`, collect them from the peers, of which any `holder` has the whole file.
+        """
         store = self._files.open_store(logged.key)
         with convert_disk_error():
             missing = await store.write_chunks(logged.file, start, data)
             # After a failure, the sender probes before it repeats the chunks that a peer has accepted.
             if missing and not data:
-                await self._search_peers(logged)
+                await self._search_peers(logged, holder)
                 earlier_count, missing = len(missing), await store.list_missing_chunks(logged.file)
                 # Only progress justifies a refusal. Otherwise each probe could start another slow search.
                 if 0 < len(missing) < earlier_count and logged in self._searches:
@@ -234,18 +239,18 @@ class ShardFileRepairer:
         position = (logged.generation, logged.leaf_index)
         return self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)
 
-    async def _search_peers(self, logged: LoggedFile) -> bool:
+    async def _search_peers(self, logged: LoggedFile, holder: Peer | None = None) -> bool:
         """Collect chunks from all peers, also from partial files. The search may outlast the call.
 
         Return whether it has ended with the whole file, or with an answer from every peer.
         """
         if (search := self._searches.get(logged)) is None:
             search = self._searches[logged] = asyncio.get_running_loop().create_future()
-            self._spawn(self._run_search(logged))
+            self._spawn(self._run_search(logged, holder))
         await asyncio.wait([search], timeout=COPY_WAIT_SECONDS)
         return search.done() and search.result()
 
-    async def _run_search(self, logged: LoggedFile) -> None:
+    async def _run_search(self, logged: LoggedFile, holder: Peer | None) -> None:
         store, is_final = self._files.open_store(logged.key), False
         # The wait for a silent peer would delay every other copy of the file.
         peers = self._quorum.group.peers
@@ -254,6 +259,8 @@ class ShardFileRepairer:
             position = (logged.generation, logged.leaf_index)
             if not self._has_search_space(logged):
                 raise UnavailableError(f"the disk has no space for payload {logged.file.sha256}")
+            if holder is not None:
+                await self._copier.copy_in_workers(holder, logged.key, position, logged.file, is_staged=True)
             is_stored = False
             with contextlib.suppress(UnreadableFileError):
                 is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)

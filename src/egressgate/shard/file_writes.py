@@ -57,10 +57,13 @@ class FileWrites:
             self._record_arrival(key, position)
         return missing
 
-    async def accept_range(self, written: WrittenRange) -> list[int] | None:
-        """Return the chunks that this replica still lacks, or None if the grant has ended."""
+    async def accept_range(self, written: WrittenRange, *, is_staged: bool = False) -> list[int] | None:
+        """Return the chunks that this replica still lacks, or None if the grant has ended.
+
+        A staged file is one of the model log. It precedes its leaf, and is never erased.
+        """
         grant = written.grant
-        if not self.is_file_awaited(grant.key, grant.position, grant.file):
+        if not (is_staged or self.is_file_awaited(grant.key, grant.position, grant.file)):
             return None
         if written.error is not None:
             if (error := OSError(*written.error)).errno == errno.ENOENT:

@@ -106,7 +106,7 @@ class ModelFileStager:
     async def _answer_after_copy(self, peer: Peer, call_id: int, logged: LoggedFile) -> None:
         is_stored = False
         with contextlib.suppress(EgressGateError):
-            is_stored = not await self._repairer.write_chunks(logged, 0, b"")  # A probe asks the peers.
+            is_stored = not await self._repairer.write_chunks(logged, 0, b"", holder=peer)
         peer.send_message(call_id, Done() if is_stored else Refusal("the copy has not finished"))
 
     async def _copy_to_majority(self, request: CopyRequest) -> None:
