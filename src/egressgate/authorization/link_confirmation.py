@@ -59,9 +59,8 @@ def get_confirmation_advice(chain: RosterChain) -> str:
 class _SlowQuery(NamedTuple):
     """A query that outlasts the request which started it, so that a retry finds its answers."""
 
-    subject: tuple[
-        str, int, VerifierKey | None
-    ]  # The chain's digest, the roster's epoch and the reader's key.
+    # The chain's digest, the roster's epoch and the reader's key.
+    subject: tuple[str, int, VerifierKey | None]
     counts: _SharedCounts
     task: asyncio.Task[None]
 
@@ -138,16 +137,17 @@ class LinkConfirmer:
     ) -> None:
         """Ask each witness of `roster` and replica of `mirrors` that `counts` lacks, and add it there."""
         origin, subject = chain.enrolment.origin, (chain.head_sha256, roster.epoch, replica_key)
-        # Late answers only confirm. A denial is always a fresh one.
-        slow_query = self._slow_queries.get(origin)
-        slow_counts = slow_query.counts if slow_query and slow_query.subject == subject else {}
-        if _count_held_links(roster, mirrors, slow_counts) == len(chain.notes):
-            counts.update(slow_counts)
-            return
         has_timed_out = await self._run_query(
             chain, roster, mirrors, counts, replica_key, QUERY_TIMEOUT_SECONDS
         )
-        if not has_timed_out or _count_held_links(roster, mirrors, counts) or origin in self._slow_queries:
+        if not has_timed_out or _count_held_links(roster, mirrors, counts):
+            return
+        if (slow_query := self._slow_queries.get(origin)) is not None:
+            # Late answers only confirm, and only for sources that have not answered just now.
+            late_counts = slow_query.counts | {source: count for source, count in counts.items() if count}
+            held_count = _count_held_links(roster, mirrors, late_counts)
+            if slow_query.subject == subject and held_count == len(chain.notes):
+                counts.update(late_counts)
             return
 
         async def run_slow_query() -> None:
@@ -158,7 +158,7 @@ class LinkConfirmer:
             finally:
                 del self._slow_queries[origin]
 
-        slow_counts = {}
+        slow_counts = _SharedCounts()
         self._slow_queries[origin] = _SlowQuery(subject, slow_counts, asyncio.create_task(run_slow_query()))
 
     async def _run_query(

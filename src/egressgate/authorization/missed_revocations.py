@@ -26,7 +26,7 @@ from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_PAUSE_SECONDS, MIN
 # With "lost", the witnesses have answered, but too few of them know the log.
 # With "partial", those that hold the log are too few to decide, and none of them shows a revocation.
 _Status = Literal["current", "revoked", "lost", "partial", "unknown"]
-_UNDECIDED_STATUSES = ("partial", "unknown")
+_DECIDED_STATUSES, _UNDECIDED_STATUSES = ("current", "revoked"), ("partial", "unknown")
 _TIMEOUT_SECONDS = 1.0  # A request can wait for this and for a confirmation of links.
 
 
@@ -65,9 +65,12 @@ class MissedRevocations:
         loop, key = asyncio.get_running_loop(), (chain.enrolment.origin, signer)
         status, expiry_time = self._statuses.get(key, ("unknown", -math.inf))
         current_seconds = MAX_PAUSE_SECONDS if repeats_check else math.inf
+        needs_slow_query = False
         if loop.time() >= expiry_time and witnesses and status == "current":
             self._statuses[key] = status, loop.time() + current_seconds  # Concurrent reads do not wait.
-            if await self._fetch_status(chain, signer, follows_supersession=repeats_check) == "revoked":
+            new_status = await self._fetch_status(chain, signer, follows_supersession=repeats_check)
+            needs_slow_query = new_status in _UNDECIDED_STATUSES
+            if new_status == "revoked":
                 status = "revoked"
                 self._statuses[key] = status, loop.time() + MIN_PAUSE_SECONDS
         elif loop.time() >= expiry_time and witnesses:
@@ -80,18 +83,22 @@ class MissedRevocations:
                 status = await self._fetch_status(recovery_chain, signer)
             if status == "lost" and fails_closed and await self._is_closed(chain):
                 status = "current"
+            if status in _UNDECIDED_STATUSES:
+                # A concurrent query may have decided. Witnesses that are slow do not undo a revocation.
+                stored_status, expiry_time = self._statuses.get(key, (status, -math.inf))
+                stays_revoked = stored_status == "revoked" and repeats_check and _can_decide(chain, witnesses)
+                if stays_revoked or (stored_status in _DECIDED_STATUSES and loop.time() < expiry_time):
+                    status = stored_status
             is_urgent = fails_closed or status == "revoked" or (needs_answer and status != "partial")
             lifetime_seconds = MIN_PAUSE_SECONDS if is_urgent else MAX_PAUSE_SECONDS
-            if status == "unknown" and loop.time() < self._statuses.get(key, (status, -math.inf))[1]:
-                status, _ = self._statuses[key]  # A concurrent query has ended first.
-            else:
-                self._statuses[key] = (
-                    status,
-                    loop.time() + (current_seconds if status == "current" else lifetime_seconds),
-                )
-            if status == "unknown" and is_urgent and key not in self._slow_queries:
-                query = self._query_slow_witnesses(chain, signer, repeats_check, current_seconds)
-                self._slow_queries[key] = asyncio.create_task(query)
+            self._statuses[key] = (
+                status,
+                loop.time() + (current_seconds if status == "current" else lifetime_seconds),
+            )
+            needs_slow_query = status in _UNDECIDED_STATUSES and (is_urgent or repeats_check)
+        if needs_slow_query and key not in self._slow_queries:
+            query = self._query_slow_witnesses(chain, signer, repeats_check, current_seconds)
+            self._slow_queries[key] = asyncio.create_task(query)
         if status == "revoked":
             raise AuthorizationError(
                 f"{signer.name} is not a current key of {chain.enrolment.site}, as its witnesses show"
@@ -113,7 +120,8 @@ class MissedRevocations:
                 status = await self._fetch_status(
                     chain, signer, MAX_CALL_SECONDS, follows_supersession=follows_supersession
                 )
-                if status in ("current", "revoked") and self._statuses[key][0] == "unknown":
+                is_undecided = self._statuses[key][0] in _UNDECIDED_STATUSES
+                if status == "revoked" or (status == "current" and is_undecided):
                     lifetime_seconds = current_seconds if status == "current" else MIN_PAUSE_SECONDS
                     self._statuses[key] = status, loop.time() + lifetime_seconds
         finally:
@@ -170,7 +178,7 @@ class MissedRevocations:
             ask_witness,
             timeout_seconds,
             is_enough=lambda answers: (
-                len(answers.replies) == len(witnesses) or decide_status(answers) in ("current", "revoked")
+                len(answers.replies) == len(witnesses) or decide_status(answers) in _DECIDED_STATUSES
             ),
             fan_out="all",
             fails_fast=True,

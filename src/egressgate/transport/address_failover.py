@@ -62,14 +62,16 @@ class AddressFailover:
         self.pool = pool
         self.request = request
         self.deadline = deadline
-        self.used_connections: dict[
-            SocketAddress, ClientConnection
-        ] = {}  # Empty if the host has one address.
+        # It is empty if the host has one address.
+        self.used_connections: dict[SocketAddress, ClientConnection] = {}
+        self._connections_by_task: dict[asyncio.Task[object] | None, ClientConnection] = {}  # The latest.
+        self._try_count = 0
         self._has_unused_address = False
         self._unproven_replies: list[Response] = []
 
     def claim_connection(self, connection: ClientConnection) -> None:
         """Raise `UnavailableError` if its address was used, which shows that the others are unreachable."""
+        self._connections_by_task[asyncio.current_task()] = connection
         if connection.address is None:
             return
         if connection.address in self.used_connections:
@@ -111,14 +113,18 @@ class AddressFailover:
         """Raise `UnavailableError` unless an address returns the server's reply, or the host has only one."""
         loop, first_error = asyncio.get_running_loop(), None
         while True:
-            if (used_count := len(self.used_connections)) and self.request.record_repeat is not None:
+            used_count, is_repeat = len(self.used_connections), self._try_count > 0
+            self._try_count += 1
+            if is_repeat and self.request.record_repeat is not None:
                 await self.request.record_repeat()
             try:
                 connection, response = await exchange(self)
             except StaleConnectionError:
-                if not used_count:
+                if not is_repeat:
                     raise
-                self.used_connections.popitem()  # The pool has closed its other idle connections too.
+                # The pool has closed its other idle connections too, so the address gets a new one.
+                if address := self._connections_by_task[asyncio.current_task()].address:
+                    del self.used_connections[address]
                 self._has_unused_address = True
                 continue
             except (UnavailableError, AuthorizationError) as error:

@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import dataclasses
+import math
 import random
 import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import Any
+from unittest import mock
 
 import pytest
 import uvloop
@@ -17,12 +20,13 @@ from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import sign_text
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE
 from egressgate.transport import http_server, resolver
+from egressgate.transport.address_failover import AddressFailover
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, OverloadedError, encode_error
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.http_client import PooledHttpClient, create_internal_client
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
+from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response, StaleConnectionError
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
@@ -242,6 +246,28 @@ def test_each_address_gets_one_recorded_request_until_the_server_replies(
             assert sum(expected_counts) <= recorded_count
 
     uvloop.run(send_requests())
+
+
+def test_repeat_after_a_stale_connection_from_before_the_second_address_is_recorded() -> None:
+    """A connection has no `address` if its host had only one when it was opened."""
+    first, second = (mock.Mock(address=(socket.AF_INET, (name, 443)), address_count=2) for name in "ab")
+    tries = [(first, FAULTS["502"]), (mock.Mock(address=None), None), (second, COSIGNATURE)]
+    record_repeat, sent_count = mock.AsyncMock(), 0
+
+    async def exchange_messages(failover: AddressFailover) -> tuple[Any, Any]:
+        nonlocal sent_count
+        assert record_repeat.await_count == sent_count
+        connection, response = tries[sent_count]
+        failover.claim_connection(connection)
+        sent_count += 1
+        if response is None:
+            raise StaleConnectionError("the connection was reset")
+        return connection, response
+
+    request = Request("POST", "/add-checkpoint", record_repeat=record_repeat)
+    failover = AddressFailover(mock.Mock(), request, math.inf)
+    assert uvloop.run(failover.send_request(exchange_messages)) == COSIGNATURE
+    first.demote_address.assert_called_once()
 
 
 def test_server_that_is_down_behind_every_address_changes_no_order_and_keeps_the_connections(
