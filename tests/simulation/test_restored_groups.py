@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.recovery import BEGIN_RECOVERY, PendingRestore
+from egressgate.api.restores import READ_RESTORE_TIME
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.period import convert_to_date
 from egressgate.owner.session import LogSession
@@ -21,6 +22,7 @@ from tests.simulation.admin.cluster import SITE_NAME
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
+from tests.support.slow_host import delay_requests
 
 SITE_GROUPS = "gate witnesses shard-0"
 LOST_WITHDRAWAL_STEPS = "withdraw 2 0; down gate; restore a shard-0 model-log"
@@ -194,6 +196,14 @@ def test_recovery_of_a_complete_model_log_defers_no_site(fault_step: str) -> Non
         assert result.exit_code == 0 and result.output["release_count"], result
 
     check_merge()
+
+
+@run_check_after(f"{CLOSED_SITE_STEPS}; restore a model-log; wait 5")
+def test_slow_shard_is_not_taken_for_a_restored_one(simulation: Simulation) -> None:
+    for host in simulation.cluster.list_hosts("shard-0"):
+        delay_requests(host, 7, READ_RESTORE_TIME.path)
+    result = actions.merge_releases(simulation)
+    assert result.exit_code == 0 and result.output["release_count"], result
 
 
 @run_check_after(

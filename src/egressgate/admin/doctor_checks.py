@@ -10,7 +10,7 @@ import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -20,13 +20,17 @@ from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node import disk
 from egressgate.node.highest_serial import READ_HIGHEST_SERIAL, HighestSerialRequest
 from egressgate.node.revocations import REVOCATIONS_FILE_NAME
+from egressgate.provision.layout import Address
 from egressgate.transport import certificates
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, parse_address
 from egressgate.transport.error_body import decode_error
-from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.http_client import PooledHttpClient, create_outbound_client
+from egressgate.transport.http_connector import parse_route
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.resolver import Resolver
+from egressgate.transport.pinned_client import PinnedHttpClient
+from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.rpc import Call
+from egressgate.transport.timing import MAX_CALL_SECONDS
 from egressgate.transport.tls import create_client_context
 
 PROBE_TIMEOUT_SECONDS = 5.0
@@ -162,18 +166,64 @@ async def check_peer_port(address: str) -> Check:
 async def check_outbound(config: OutboundConfig, is_standard_by_url: Mapping[str, bool]) -> list[Check]:
     """Probe each URL. A standard witness implements C2SP only, so its reply has no known form."""
 
-    async def check_server(http: HttpClient, url: str, is_standard: bool) -> list[Check]:
+    async def probe_server(http: PooledHttpClient, url: str) -> list[Check]:
+        """Only the connection has `PROBE_TIMEOUT_SECONDS`, because programs wait longer for a live server."""
         try:
-            response = await send_probe(http, url)
+            await http.check_connection(url, PROBE_TIMEOUT_SECONDS)
+            start_time = time.monotonic()
+            response = await send_probe(http, url, MAX_CALL_SECONDS)
         except EgressGateError as error:
             return [Check("outbound", url, "failed", str(error))]
-        status, detail = _classify_reply(response, is_standard, has_proxy=config.proxy_url is not None)
-        # The time in a proxy's page says nothing about the server's clock.
-        return [Check("outbound", url, status, detail), *([check_clock(url, response)] * (status == "ok"))]
+        has_proxy = config.proxy_url is not None
+        status, detail = _classify_reply(response, is_standard_by_url[url], has_proxy=has_proxy)
+        if status != "ok":  # The time in a proxy's page says nothing about the server's clock.
+            return [Check("outbound", url, status, detail)]
+        if (seconds := time.monotonic() - start_time) > PROBE_TIMEOUT_SECONDS:
+            status, detail = (
+                "warning",
+                f"replied only after {seconds:.0f} s, which delays releases and audits",
+            )
+        return [Check("outbound", url, status, detail), check_clock(url, response)]
 
+    async def probe_address(url: str, address: SocketAddress) -> list[Check]:
+        client = PinnedHttpClient(config, address)
+        try:
+            return await probe_server(client, url)
+        finally:
+            client.close_connections()
+
+    async def check_server(http: PooledHttpClient, url: str) -> list[Check]:
+        addresses: list[SocketAddress] = []
+        with contextlib.suppress(EgressGateError, OSError):  # The probe reports it.
+            if config.select_proxy((route := parse_route(url)).host) is None:
+                addresses = await resolver.resolve_host(route.host, route.port)
+        if len(addresses) < 2:
+            return await probe_server(http, url)
+        results = await asyncio.gather(*(probe_address(url, address) for address in addresses))
+        return _combine_address_checks(dict(zip(addresses, results, strict=True)))
+
+    resolver = Resolver()
     async with create_outbound_client(config) as http:
-        results = await asyncio.gather(*(check_server(http, *item) for item in is_standard_by_url.items()))
+        results = await asyncio.gather(*(check_server(http, url) for url in is_standard_by_url))
     return [check for checks in results for check in checks]
+
+
+def _combine_address_checks(checks_by_address: Mapping[SocketAddress, list[Check]]) -> list[Check]:
+    """Name the faulty addresses of each family that has a working one. A machine may lack IPv6."""
+    best_check, *clock_checks = min(
+        checks_by_address.values(), key=lambda checks: get_args(Status).index(checks[0].status)
+    )
+    working_families = {
+        family for (family, _), checks in checks_by_address.items() if checks[0].status == "ok"
+    }
+    faults = [
+        f"address {Address(*address[:2]).url.removeprefix('https://')} is faulty: {check.detail}"
+        for (family, address), (check, *_) in checks_by_address.items()
+        if check.status != "ok" and family in working_families
+    ]
+    if faults:
+        best_check = Check("outbound", best_check.subject, "warning", "; ".join(["reachable", *faults]))
+    return [best_check, *clock_checks]
 
 
 def _classify_reply(response: Response, is_standard: bool, *, has_proxy: bool) -> tuple[Status, str]:
@@ -187,9 +237,9 @@ def _classify_reply(response: Response, is_standard: bool, *, has_proxy: bool) -
     return "ok", "reachable"
 
 
-async def send_probe(http: HttpClient, url: str) -> Response:
+async def send_probe(http: HttpClient, url: str, timeout_seconds: float = PROBE_TIMEOUT_SECONDS) -> Response:
     """The request carries no site data."""
-    return await http.send_request(url, Request("GET", "/"), PROBE_TIMEOUT_SECONDS)
+    return await http.send_request(url, Request("GET", "/"), timeout_seconds)
 
 
 def check_clock(url: str, response: Response) -> Check:

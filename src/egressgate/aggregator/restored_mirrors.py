@@ -61,7 +61,7 @@ async def _fetch_restore_time(session: Session, shard: Mirror, default_time: int
     async def ask_replica(url: str) -> int | None:
         try:
             group = ShardClient(session.http, [url])
-            return (await group.call(READ_RESTORE_TIME, Empty(), session.witness_timeout_seconds)).time
+            return (await group.call(READ_RESTORE_TIME, Empty(), session.shard_timeout_seconds)).time
         except UnavailableError:
             return default_time
 

@@ -880,6 +880,22 @@ def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Pa
     assert len(requests) < 100
 
 
+@pytest.mark.parametrize("is_arrow", [False, True])
+def test_search_for_repetitions_requests_each_small_part_once(tmp_path: Path, is_arrow: bool) -> None:
+    writer, part_count = OutcomeWriter(tmp_path / "bucket", WINDOW), 20
+    for index in range(part_count):
+        writer.write_table((pa.table if is_arrow else dict)({"unit": [index]}))
+
+    def count_requests(has_distinct_rows: bool) -> int:
+        requests, options = list[StoreRequest](), ReadOptions(has_distinct_rows=has_distinct_rows)
+        with serve_object_store(tmp_path, requests.append) as template:
+            files = find_outcome_files(template.format(f"bucket/{WINDOW}"))
+            compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
+        return len(requests)
+
+    assert count_requests(True) - count_requests(False) <= part_count
+
+
 def test_writer_refuses_a_number_for_a_declared_tensor(day: Path) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})
     with pytest.raises(InputError):

@@ -187,3 +187,12 @@ def test_damaged_index_is_refused_and_a_nonce_is_skipped(writer: OutcomeWriter) 
             path.write_bytes(damaged_data)
             with pytest.raises(InputError, match=path.name):
                 compute_values(COUNT_PLAN, path)
+
+
+@pytest.mark.parametrize("tables", [None, {"g": {"x": {"a": (2,)}}}])
+def test_torch_tensor_without_values_is_refused(tmp_path: Path, tables: Any) -> None:
+    """The parameters of an offloaded model are on the device "meta"."""
+    torch = pytest.importorskip("torch")
+    writer = OutcomeWriter(tmp_path, datetime.date(2027, 2, 10), tables=tables)
+    with pytest.raises(InputError, match="PyTorch cannot convert .* meta tensor"):
+        writer.write_rows([{"unit": "u", "x": {"a": torch.ones(2, device="meta")}}], table_name="g")

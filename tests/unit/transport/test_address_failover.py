@@ -126,7 +126,8 @@ async def serve_addresses(
             stack.callback(server.close)
             return server.sockets[0].getsockname()[1]
         front_router = Router()
-        front_router.add_raw("POST", "/", answer_request, None)
+        for method in ("GET", "POST"):
+            front_router.add_raw(method, "/", answer_request, None)
         return (await stack.enter_async_context(serve_http("127.0.0.1:0", front_router, context))).port
 
     def look_up_host(host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:

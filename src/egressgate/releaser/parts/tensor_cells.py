@@ -204,14 +204,12 @@ def convert_tensor(value: Any) -> TensorValues | None:
     if (torch := sys.modules.get("torch")) is not None:
         value = _stack_tensors(torch, value)
     if torch is not None and isinstance(value, torch.Tensor):
-        if value.layout != torch.strided:  # The gradient of an embedding may be sparse.
-            value = value.to_dense()
-        if value.dtype == torch.bfloat16:
-            bits = value.detach().view(torch.int16).numpy(force=True).view(np.uint16)
-            return TensorValues(bits, "bfloat16", bits.shape)
-        if value.is_floating_point() and value.element_size() == 1:
-            value = value.float()
-        value = value.numpy(force=True)
+        try:
+            value = _convert_torch_tensor(torch, value)
+        except (NotImplementedError, TypeError) as error:  # It is quantized, or on the device "meta".
+            raise InputError(f"a tensor that PyTorch cannot convert to NumPy: {error}") from None
+        if isinstance(value, TensorValues):
+            return value
     if hasattr(value, "todense"):  # A sparse array of SciPy or JAX.
         value = value.todense()
     if not isinstance(value, list | tuple | ArrayType | int | float | Decimal) and not hasattr(
@@ -231,6 +229,18 @@ def convert_tensor(value: Any) -> TensorValues | None:
     if array.dtype.kind not in "fiub":
         return None
     return TensorValues(array, _CELL_TYPES.get(array.dtype.char, "float64"), array.shape)
+
+
+def _convert_torch_tensor(torch: Any, tensor: Any) -> Any:
+    """Return a NumPy array, or TensorValues for bfloat16."""
+    if tensor.layout != torch.strided:  # The gradient of an embedding may be sparse.
+        tensor = tensor.to_dense()
+    if tensor.dtype == torch.bfloat16:
+        bits = tensor.detach().view(torch.int16).numpy(force=True).view(np.uint16)
+        return TensorValues(bits, "bfloat16", bits.shape)
+    if tensor.is_floating_point() and tensor.element_size() == 1:
+        tensor = tensor.float()
+    return tensor.numpy(force=True)
 
 
 def _stack_tensors(torch: Any, value: Any) -> Any:

@@ -11,6 +11,7 @@ from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
 from functools import partial, reduce
+from itertools import chain
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -25,16 +26,18 @@ from egressgate.releaser.readers.arrow_messages import FileRange, read_messages
 from egressgate.releaser.readers.base import DamagedFileError, build_index_columns
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.readers.part_rows import read_comparable_rows
-from egressgate.releaser.readers.segments import attribute_errors
+from egressgate.releaser.readers.segments import attribute_errors, enable_prefetching
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import is_unnamed_part
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.prefetch import Prefetcher
 from egressgate.releaser.sums.keys import is_counted_time
 from egressgate.releaser.sums.layout import Layout
 
 # A footer does not show how far a dictionary or a delta encoding expands, so a batch has few rows.
 _PARQUET_BATCH_ROW_COUNT, _PARQUET_BUFFER_SIZE_BYTES = 64, 2**16
 _ROW_GROUP_MEMORY_DIVISOR = 4
+_DECODED_PART_MEMORY_DIVISOR, _DECODED_PART_OVERHEAD_BYTES = 8, 2**13
 _BATCH_VALUE_COUNT, _CONVERTED_ROW_COUNT = 2**20, 1024
 _PART_FORMATS = "egrows", "egtable"
 _BLANK_KEYS = None, b"{}"  # Such a row has no unit, so it is no outcome.
@@ -59,27 +62,48 @@ def refuse_repeated_rows(
 
 
 def _search_group(files: Sequence[OutcomeFile], layout: Layout, cancellation: threading.Event | None) -> None:
+    # Decoding a small part costs more than searching it, so the second pass reuses those that fit.
+    decoded_parts: dict[OutcomeFile, list[pa.Table | pa.RecordBatch]] = {}
+    free_bytes = layout.options.memory_limit_mib * 2**20 // _DECODED_PART_MEMORY_DIVISOR
+
     def read_rows(file: OutcomeFile, key_hashes: set[int] | None) -> Generator[_RowDigest, None, None]:
         """Yield the rows that have one of `key_hashes`, or all."""
         with attribute_errors(file), closing(_read_tables(file, layout)) as tables:
-            for table in tables:
+            for table in decoded_parts.get(file, tables):
                 check_cancellation(cancellation)
                 yield from _digest_rows(table, layout.unit_column, key_hashes)
 
     paths_by_first_row: dict[_RowDigest, str] = {}
-    for file in files:
-        with closing(read_rows(file, None)) as rows:
-            if first_row := next(rows, None):
-                paths_by_first_row.setdefault(first_row, file.path)
+    with closing(_prefetch_small_files(files)) as prefetched_files:
+        for file in prefetched_files:
+            if file.format in _PART_FORMATS and file.is_small and free_bytes > 0:
+                with attribute_errors(file):
+                    decoded_parts[file] = list(_read_tables(file, layout))
+                size_bytes = sum(table.get_total_buffer_size() for table in decoded_parts[file])
+                free_bytes -= file.size_bytes + size_bytes + _DECODED_PART_OVERHEAD_BYTES
+            with closing(read_rows(file, None)) as rows:
+                if first_row := next(rows, None):
+                    paths_by_first_row.setdefault(first_row, file.path)
     key_hashes, counts = {row.key_hash for row in paths_by_first_row}, Counter[_RowDigest]()
-    for file in files:
-        counts.update(row for row in read_rows(file, key_hashes) if row in paths_by_first_row)
+    with closing(_prefetch_small_files([file for file in files if file not in decoded_parts])) as other_files:
+        for file in chain(decoded_parts, other_files):
+            counts.update(row for row in read_rows(file, key_hashes) if row in paths_by_first_row)
     for row, count in counts.items():
         if count > 1:
             raise InputError(
                 f'{paths_by_first_row[row]}: its first row occurs again, although equal_rows is "never", '
                 "so an export was repeated; seal one export's files with `outcomes seal --files-from`"
             )
+
+
+def _prefetch_small_files(files: Sequence[OutcomeFile]) -> Generator[OutcomeFile, None, None]:
+    """Yield `files` in order, while concurrent requests fetch the following small ones from a store."""
+    small_files = {file: file for file in enable_prefetching([file for file in files if file.is_small])}
+    files = [small_files.get(file, file) for file in files]
+    with closing(Prefetcher([file.forecast_ranges() for file in files])) as prefetcher:
+        for index, file in enumerate(files):
+            yield file
+            prefetcher.finish_segment(index)
 
 
 def _read_tables(file: OutcomeFile, layout: Layout) -> Generator[pa.Table | pa.RecordBatch, None, None]:

@@ -75,7 +75,7 @@ def refuse_summed_parts(files: Iterable[OutcomeFile]) -> None:
 
 def list_segments(files: Sequence[OutcomeFile], layout: Layout) -> list[FileSegment]:
     refuse_summed_parts(files)
-    runs, segments = list(_list_runs(_enable_prefetching(files))), []
+    runs, segments = list(_list_runs(enable_prefetching(files))), []
     footers = [
         file.forecast_ranges([get_footer_range(file)]) if _is_read_by_column(file) else []
         for file, *_ in runs
@@ -125,7 +125,7 @@ def read_segments(
             )
 
 
-def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
+def enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
     entries_by_store = defaultdict(list)
     for file in files:
         entries_by_store[file.store].append(file.entry)

@@ -30,6 +30,10 @@ _AMBIGUOUS_ROWS_REMEDY = (
     'A faulty export would be sent as noise: set ambiguous_rows in [schedule] to "never" if the '
     'exporter validates each cell, or to "skip" if a real outcome can have an unreadable one.'
 )
+_UNREAD_TABLE_REMEDY = (
+    "If its name is misspelled, rename that directory in _tables/, remove _SUCCESS, and seal the day again. "
+    'Otherwise set ambiguous_rows in [schedule] to "skip", which sends the day without that table.'
+)
 
 
 def refuse_exported_files(
@@ -57,7 +61,8 @@ def refuse_exported_files(
         table_queries = [query for query in queries if query.table == file.table]
         remedies = [remedy for remedy in missing_remedies if remedy == _AMBIGUOUS_ROWS_REMEDY]
         if not table_queries:
-            subject = "a table that no query reads, whose name may be misspelled"
+            subject = "a table that no query reads"
+            remedies = [_UNREAD_TABLE_REMEDY] if remedies else []
             is_exempt = file.table in plan_tables
         elif is_writer_part(file.path):  # The writer gives each unit one spelling.
             subject = "a part that OutcomeWriter did not write with both `name` and the approved `plan`"
