@@ -21,6 +21,10 @@ If no reply qualifies, the most plausible one is returned, so a standard witness
 
 **A wrong guess.** I first took a journal record to cover any number of repeats. It covers a stated count, so the client calls `Request.record_repeat` before each.
 
+A try was at first recorded if an address had been used. An idle connection from before the host had a second address erased that fact when it failed, so the client now counts its tries.
+
+**Diagnosis.** The failover hides a broken balancer, so `site doctor` probes each address by itself.
+
 **Cost.** None for a host with one address. While a node is down, each request to it is sent once for each address. A signature is still verified once.
 
 **Limits.** Through an outbound proxy, or behind one virtual address, the client cannot choose the balancer. A forged but well-formed reply to an unsigned request is not repeated; its caller's checks refuse it.

@@ -34,6 +34,7 @@ refuse a type that lacks a tensor. Otherwise one unit's cell would have decided 
 
 At first, `equal_rows = "never"` compared parts only as whole files, so a restarted agent with other batch boundaries still counted twice at a site that had done what the message asked.
 The search for each file's first row now covers a table's parts if any lacks a name (`readers/part_rows.py`). For 1,000 parts of 100 rows, it takes the pass from 0.6 to 1.9 CPU s after `write_rows`, and from 0.3 to 4.0 after `write_table`.
+In a store it also made four requests for each part, one at a time. It now prefetches small files, and decodes a small part once: one request, and 1.3 CPU s in place of 2.3 after `write_table` on a quieter machine, against 0.1 without the search. After `write_rows` it stays at 0.6.
 
 ## Cost
 

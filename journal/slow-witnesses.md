@@ -15,4 +15,14 @@ Raising each timeout was rejected: a hung witness accepts connections too, and w
 
 On real processes, with 7 s on every request at the balancers, a release took 22 s, a merge 50 s and a proven audit 42 s (one run, on a busy machine).
 
-**Not changed.** `site doctor` reports a server that needs over 5 s as failed.
+## What a review found
+
+An independent tester (a model) reproduced five further instances.
+
+| Fault | Fix |
+| --- | --- |
+| One fast witness beside slow ones made the status `partial`, which started no slow query, so the reader stayed refused | Every undecided status starts one |
+| A shard's repeated check had only 1 s. An auditor's key that a slow query had admitted could never be found revoked | That check starts a slow query too, and silence does not undo its revocation |
+| A late confirmation of a roster was used without asking again, so for a minute it outranked a denial | The witnesses are always asked, and late answers stand only for the silent ones |
+| After a restore of the model log, a shard that needed over 5 s counted as restored too | It has 20 s |
+| `site doctor` failed a server that needed over 5 s | Only the connection has 5 s, and a slow reply is a warning |

@@ -13,6 +13,6 @@ Such a day is again held back only if the query's table has no file and no decla
 **Open.** Sending those days would send a misspelled table as noise. Requiring `tables` in every marker, and `ambiguous_rows` at every site, would depend on no row, but would stop every scheduled site at its upgrade.
 No row decides in these ways once `mark_complete` names the plan's tables and `ambiguous_rows` is `"skip"`.
 
-**Test.** `test_undeclared_unread_table_holds_back_no_day_with_gradients`. `test_only_row_of_an_unread_table_does_not_decide_whether_the_day_leaves` is expected to fail.
+**Test.** `test_undeclared_unread_table_holds_back_no_day_with_gradients`.
 
-**Closed in 0.7.0** by [the producer's check](../producer-checks.md). Both heuristics are gone, and only `ambiguous_rows` decides.
+**Narrowed in 0.7.0** by [the producer's check](../producer-checks.md). Both heuristics are gone, so no row decides at a site that has declared. At any other, an unchecked file still holds its day back, and a day without one leaves: `test_only_row_of_an_unchecked_writer_does_not_decide_at_a_site_without_declarations` is expected to fail.

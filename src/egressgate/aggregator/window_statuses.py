@@ -70,7 +70,7 @@ async def _add_last_sunday(
     sunday_statuses = await _fetch_statuses(session, mirror, origins, sunday, session.shard_timeout_seconds)
     for origin, status in zip(origins, sunday_statuses, strict=True):
         site = sites[origin]
-        if not has_due_query(site.status):
+        if not has_due_query(site.status) and status.state != "not-joined":  # It has joined since.
             site = site._replace(window=sunday, status=status)
         if status.state in ("missing", "partial"):
             lacking_names = {*status.missing_queries, *(status.outstanding_queries or ())}

@@ -25,7 +25,23 @@ async def test_status_expects_a_weekly_plan_on_sundays_alone(vendor: SimulatedVe
     set_day(vendor, 7)
     site.append_command(Pause())
     await vendor.deliver_log(site)
-    assert await fetch_states(vendor, range(3, 7)) == ["delivered", "missing", "delivered", "paused"]
+    # The site joined after the Sunday before day 3. Day 4 is a Sunday, whose state Monday shows too.
+    assert await fetch_states(vendor, range(3, 7)) == ["delivered", "missing", "missing", "paused"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="open bug: only the gate knows the former cadence"
+)
+@simulate_vendor(site_count=1)
+async def test_day_that_ended_under_a_weekly_plan_is_not_missing(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.activate_format().approve_plan(WEEKLY_PLAN_TOML)
+    set_day(vendor, 5)
+    site.append_night(get_window(4))
+    set_day(vendor, 7)
+    site.approve_plan(PLAN_TOML)
+    await vendor.deliver_log(site)
+    assert await fetch_states(vendor, range(6, 7)) != ["missing"]
 
 
 @simulate_vendor(site_count=1)

@@ -117,6 +117,23 @@ def test_search_finds_a_version_by_its_label_and_as_a_model(page: Page, tmp_path
     assert "Matching version 2 (2 merged, 2 inherited): 4 releases" in page.read_text("totals")
 
 
+def test_label_that_is_a_date_or_a_status_changes_no_range_or_negation(page: Page, tmp_path: Path) -> None:  # noqa: F811
+    site = FakeSite(tmp_path)
+    earlier_day, later_day = site.today - 5 * ONE_DAY, site.today + 9 * ONE_DAY
+    for label in (str(earlier_day), str(later_day), "erased"):
+        site.run_nights().merge_version(label)
+    page.open_report(site, site.run_audit())
+    for text, expected in (
+        (f"{earlier_day} to {later_day}", [4, 5, 6, 7, 8, 9]),
+        (f"delivered {earlier_day} to {later_day}", [4, 5, 6, 7, 8, 9]),
+        (str(later_day), [4, 5, 6, 7]),
+        (f"merged by {later_day}", [6, 7]),
+        ("not erased", [4, 5, 6, 7, 8, 9]),
+    ):
+        page.search_releases(text)
+        assert page.list_indexes() == expected, text
+
+
 @pytest.mark.parametrize(("night_count", "daily_run_count"), [(10, 4), (45, 2)])
 def test_page_dates_the_end_of_the_daily_queries_and_warns_until_then(
     page: Page,  # noqa: F811

@@ -847,6 +847,18 @@ def test_only_row_of_an_unread_table_does_not_decide_whether_the_day_leaves(day:
         (day / "_SUCCESS").unlink()
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/unread_table_row_holds_day.md")
+@pytest.mark.parametrize("table_name", ["g", "other"])
+def test_only_row_of_an_unchecked_writer_does_not_decide_at_a_site_without_declarations(
+    day: Path, table_name: str
+) -> None:
+    for row_count in (0, 1):
+        write_gradients(day, table_name, "x", [TENSORS] * row_count, tables={table_name: {"x": SHAPES}})
+        seal_outcomes(day)
+        read_day_of_site(TENSOR_PLAN, day, None)
+        (day / "_SUCCESS").unlink()
+
+
 @pytest.mark.parametrize("convert", [bytes, memoryview])
 def test_writer_refuses_a_part_whose_declared_tensors_are_buffers(day: Path, convert: Any) -> None:
     writer = OutcomeWriter(day.parent, WINDOW, tables={"g": {"x": SHAPES}})

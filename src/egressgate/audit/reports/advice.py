@@ -28,7 +28,7 @@ _UNREAD_ACTION = (
 _REVIEW_ACTION = "Confirm that the site's owner intended this recovery. Every later audit shows it."
 _FORK = Advice("A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION)
 _WEEKLY_CAP = Advice(
-    "A cap has no room for the next Sunday's whole run. The daily queries still leave.",
+    "A cap has no room for a Sunday's whole run. The daily queries still leave.",
     "No action is needed for privacy. Only the owner can raise the cap, with `egressgate policy set-budget`.",
 )
 

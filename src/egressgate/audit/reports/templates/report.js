@@ -96,9 +96,10 @@ function parseStatusWord(text) {
 const normalizeText = (text) => text.toLowerCase().replace(/\s+/g, " ");
 const VERSION_NUMBERS = new Map(table.versions.map(({ label }, index) => [normalizeText(label).trim(), index + 1]));
 const LABELS = [...VERSION_NUMBERS.keys()].filter(Boolean).sort((first, second) => second.length - first.length);
+// Neither end of a range of dates is a label, and nor is a negated word.
 const LABEL_PATTERN = new RegExp(
-  String.raw`(?<!\S)((?:index|window|logged|delivered|query|status|plan|version|merged by|excluded from) ?:? ?)?(` +
-    (LABELS.map((label) => label.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|") || "(?!)") + String.raw`)(?!\S)`,
+  String.raw`(?<!\S|\d to |\bnot )((?:index|window|logged|delivered|query|status|plan|version|merged by|excluded from) ?:? ?)?(` +
+    (LABELS.map((label) => label.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|") || "(?!)") + String.raw`)(?!\S| to \d)`,
   "g",
 );
 
