@@ -194,5 +194,5 @@ def test_torch_tensor_without_values_is_refused(tmp_path: Path, tables: Any) -> 
     """The parameters of an offloaded model are on the device "meta"."""
     torch = pytest.importorskip("torch")
     writer = OutcomeWriter(tmp_path, datetime.date(2027, 2, 10), tables=tables)
-    with pytest.raises(InputError, match="PyTorch cannot convert .* meta tensor"):
+    with pytest.raises(InputError, match=r"PyTorch cannot convert .* meta tensor"):
         writer.write_rows([{"unit": "u", "x": {"a": torch.ones(2, device="meta")}}], table_name="g")
