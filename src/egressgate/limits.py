@@ -5,7 +5,7 @@ MAX_INLINE_PAYLOAD_BYTES = 16 * 2**10
 # Part of the log format. The digests of the largest release, 1,280 chunks, fit one entry.
 CHUNK_SIZE_BYTES = 128 * 2**10
 MAX_PLAN_PAYLOAD_BYTES = 160 * 2**20  # Of one run of all queries.
-MAX_FILE_BYTES = 512 * 2**20
+MAX_FILE_BYTES = 1088 * 2**20
 MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 # Of one request. Two concurrent requests take 8.4 s at 1 Mbit/s, within a proxy's timeout of 15 s.
 MAX_RANGE_CHUNK_COUNT = 4
@@ -21,5 +21,7 @@ MAX_TOTALS_BYTES = 2**30
 MAX_TOTALS_RANGE_CHUNK_COUNT = 32
 # Of the totals of a release whose payloads stay in its Raft record, as in log formats 1 and 2.
 MAX_INLINE_TOTALS_BYTES = 9 * 2**20
-# The largest plan's 128 MiB of float64, and other tensors. Adam's state, of twice the size, must fit a file.
-MAX_MODEL_BYTES = 192 * 2**20
+# Two definitions of the largest plan as float32, as during a change of `clip_norm`, and other tensors.
+MAX_MODEL_BYTES = MAX_FILE_BYTES
+# A merge adds a tensor that only sites' plans name up to this size of the model, so no site can exhaust it.
+MAX_GROWN_MODEL_BYTES = 192 * 2**20

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from egressgate.aggregator.inspection import fetch_model, list_versions
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.versions import initialize_model, merge_releases
-from egressgate.lineage.model_file import build_initial_model, encode_model
+from egressgate.lineage.model_file import build_initial_files, encode_model
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from tests.faults.scenario import (
     GATE,
@@ -111,7 +111,7 @@ def test_fault_at_every_step_of_a_versions_files_loses_and_repeats_nothing(
         operation = functools.partial(initialize_model, label=str(version), plan=LOAD_PLAN, model=model)
         result = run_operation(cluster.operator_config, operation)
         assert (result.version, result.duplicate) == (version, False)
-        models.append(build_initial_model(LOAD_PLAN, model))
+        models.append(build_initial_files(LOAD_PLAN, model).model)
         return lambda: run_operation(cluster.operator_config, operation) == replace(result, duplicate=True)
 
     async def fetch_models(session: Session) -> list[bytes]:

@@ -64,8 +64,8 @@ async def fetch_model(
 ) -> bytes:
     """Return the safetensors file of `version`, or of the newest version.
 
-    With `query_name`, it has that query's float32 tensors under the plan's names. `plan` overrides the plans
-    that the vendor and the sites have logged.
+    With `query_name`, it has that query's bfloat16 or float32 tensors under the plan's names. `plan`
+    overrides the plans that the vendor and the sites have logged.
     """
     async with session.limit_duration("reading the model"):
         history = await session.model_log_client.fetch_history()
@@ -161,7 +161,7 @@ async def _rebuild_version(
         if recipe is None:
             files = await session.model_log_client.fetch_files(logged)
         else:
-            parent = await fetch_parent_files(session, history, logged.manifest.parent_version, recipe)
+            parent = await fetch_parent_files(session, history, logged.manifest.parent_version)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
     manifest, statistics = logged.manifest, []

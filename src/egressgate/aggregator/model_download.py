@@ -27,7 +27,7 @@ async def download_model(
 
 
 async def select_tensors(session: Session, model: bytes, query_name: str | None, plan: Plan | None) -> bytes:
-    """Return the float32 tensors of `query_name` under the plan's names, or without it `model` itself."""
+    """Return the tensors of `query_name` under the plan's names, or without it `model` itself."""
     if query_name is None:
         return model
     from egressgate.lineage.model_file import extract_query  # It imports NumPy.

@@ -180,17 +180,19 @@ class ModelLogClient:
         request = vendor.VersionRequest(version=version.entry.version)
         payload = (await self.call_leader(vendor.DESCRIBE_VERSION, request)).payload
         if isinstance(payload, PayloadFile):
-            return bytes(await self._download_chunks(version, None, payload))
+            data = bytearray(payload.size_bytes)
+            await self._download_chunks(version, None, payload, memoryview(data))
+            return bytes(data)
         return payload
 
     async def fetch_usage(self, version: LoggedVersion) -> FleetUsage:
         if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
-            return decode_usage(bytes(await self._download_file(version, stored, stored.usage_file)))
+            return decode_usage(bytes(await self._download_files(version, stored, [stored.usage_file])))
         return stored
 
     async def fetch_model(self, version: LoggedVersion) -> bytes:
         if isinstance(stored := await self.fetch_stored_version(version), FileVersion):
-            model = bytes(await self._download_file(version, stored, stored.model_file))
+            model = bytes(await self._download_files(version, stored, [stored.model_file]))
         else:
             model = stored.model
         verify_model(version.manifest, model)
@@ -199,25 +201,24 @@ class ModelLogClient:
     async def fetch_optimizer_state(self, version: LoggedVersion) -> bytearray:
         if not isinstance(stored := await self.fetch_stored_version(version), FileVersion):
             return bytearray(stored.files.optimizer_state)
-        return (
-            await self._download_file(version, stored, stored.state_file)
-            if stored.state_file
-            else bytearray()
-        )
+        return await self._download_files(version, stored, stored.state_files)
 
     async def fetch_files(self, version: LoggedVersion) -> ModelFiles:
         return ModelFiles(await self.fetch_model(version), bytes(await self.fetch_optimizer_state(version)))
 
-    async def _download_file(
-        self, version: LoggedVersion, stored: FileVersion, file: PayloadFile
+    async def _download_files(
+        self, version: LoggedVersion, stored: FileVersion, files: Sequence[PayloadFile]
     ) -> bytearray:
-        return await self._download_chunks(version, stored.payload_files.index(file), file)
+        """Return the concatenated contents of `files`."""
+        content, offset = bytearray(sum(file.size_bytes for file in files)), 0
+        for file in files:
+            with memoryview(content)[offset : (offset := offset + file.size_bytes)] as part:
+                await self._download_chunks(version, stored.payload_files.index(file), file, part)
+        return content
 
     async def _download_chunks(
-        self, version: LoggedVersion, file_index: int | None, file: PayloadFile
-    ) -> bytearray:
-        content = bytearray(file.size_bytes)
-
+        self, version: LoggedVersion, file_index: int | None, file: PayloadFile, content: memoryview
+    ) -> None:
         async def copy_range(chunks: range) -> None:
             request = vendor.VersionChunksRequest(
                 version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
@@ -227,7 +228,6 @@ class ModelLogClient:
             content[file.locate_chunks(chunks)] = data
 
         await download_chunks(file, copy_range, self._timeout_seconds)
-        return content
 
     async def reserve_slot(self, origin: str, min_slot: int) -> int:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
@@ -252,7 +252,7 @@ class ModelLogClient:
         if len(data := msgspec.msgpack.encode(report)) > MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES:
             request = MergeReportFile(file=describe_payload(data))
             await self._submit_files(
-                {request.file: data}, lambda: self.call_leader(STORE_MERGE_REPORT_FILE, request)
+                {request.file: memoryview(data)}, lambda: self.call_leader(STORE_MERGE_REPORT_FILE, request)
             )
         else:
             await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
@@ -278,7 +278,7 @@ class ModelLogClient:
         return await self._submit_record(payload, evidence)
 
     async def _submit_files(
-        self, contents: dict[PayloadFile, bytes], submit_request: Callable[[], Awaitable[object]]
+        self, contents: dict[PayloadFile, memoryview], submit_request: Callable[[], Awaitable[object]]
     ) -> None:
         """Upload `contents` before `submit_request`, which raises `NotFoundError` if the leader lacks one."""
         for _ in range(MAX_UPLOAD_COUNT):
@@ -293,10 +293,10 @@ class ModelLogClient:
         request = vendor.VersionSubmission(payload=msgspec.msgpack.encode(version), evidence=evidence)
         await self.call_leader(vendor.SUBMIT_VERSION, request)
 
-    async def _upload_file(self, file: PayloadFile, data: bytes) -> None:
+    async def _upload_file(self, file: PayloadFile, data: memoryview) -> None:
         async def send_range(chunks: range) -> list[int]:
             request = vendor.VersionChunks(
-                file=file, start=chunks.start, data=data[file.locate_chunks(chunks)]
+                file=file, start=chunks.start, data=bytes(data[file.locate_chunks(chunks)])
             )
             return (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
 

@@ -25,7 +25,6 @@ from egressgate.lineage.manifest import LABEL_PATTERN, Manifest, find_reverting_
 from egressgate.lineage.merge import ParentFiles
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion
-from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_claims import list_claims
 from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
@@ -161,17 +160,11 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
     )
 
 
-async def fetch_parent_files(
-    session: Session, history: History, parent_version: int, recipe: Recipe
-) -> ParentFiles:
-    """Return what one merge with `recipe` needs of its parent."""
+async def fetch_parent_files(session: Session, history: History, parent_version: int) -> ParentFiles:
     if parent_version == 0:
         return ParentFiles(*EMPTY_MODEL_FILES)
     client, parent = session.model_log_client, history.get_version(parent_version)
-    model = await client.fetch_model(parent)
-    return ParentFiles(
-        model, await client.fetch_optimizer_state(parent) if recipe.optimizer_settings else b""
-    )
+    return ParentFiles(await client.fetch_model(parent), await client.fetch_optimizer_state(parent))
 
 
 def check_label(label: str) -> None:

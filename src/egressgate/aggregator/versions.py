@@ -41,8 +41,9 @@ from egressgate.lineage.algorithms import (
 )
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.merge import compute_shares, resolve_recipe
-from egressgate.lineage.model_file import build_initial_model, build_published_model, drop_tensors
+from egressgate.lineage.model_file import build_initial_files, build_published_files, drop_tensors
 from egressgate.lineage.model_ledger import LoggedVersion
+from egressgate.lineage.model_metadata import WeightType
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
@@ -53,7 +54,7 @@ from egressgate.lineage.version_builder import (
     build_merge,
     build_payload,
 )
-from egressgate.lineage.version_payload import FleetUsage, ModelFiles
+from egressgate.lineage.version_payload import FleetUsage
 from egressgate.privacy.plan import Plan
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -275,7 +276,7 @@ async def publish_model(
         if plan is None and history.find_label(label) is None:  # A later approval must not fail a repeat.
             async with session.limit_duration("reading the sites' plans"):
                 site_plans = await fetch_plans_for_names(session, model, files.model)
-        files = files._replace(model=build_published_model(plan, model, files.model, site_plans))
+        files = build_published_files(plan, model, files, site_plans)
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:
@@ -297,20 +298,21 @@ async def publish_model(
 
 
 async def initialize_model(
-    session: Session, label: str, plan: Plan, model: bytes | None = None
+    session: Session, label: str, plan: Plan, model: bytes | None = None, *, dtype: WeightType | None = None
 ) -> VersionResult:
-    """Add a version that inherits from no other: `model`, or zeros, with a tensor for each vector sum."""
+    """Add a version that inherits from no other: `model`, or zeros, with a tensor for each vector sum.
+
+    Sites pull the weights as `dtype`: by default float64 up to 16,777,216 values, and float32 above.
+    """
     if model is not None:
         refuse_preview(model)
-    initial_model = build_initial_model(plan, model)
+    files = build_initial_files(plan, model, dtype)
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
-        return BuiltVersion(
-            build_payload(header, MergeInput(attempt.cursors, {}, {}), ModelFiles(initial_model))
-        )
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), files))
 
-    expected = ("init", 0, compute_digest(initial_model))
+    expected = ("init", 0, compute_digest(files.model))
     return await add_version(
         session, label, build_version, lambda logged, *_: _identify_model(logged.manifest) == expected
     )
@@ -389,7 +391,7 @@ async def _compute_merge(
     )
     staleness = compute_staleness(attempt.history.manifests, parent_version, recipe.algorithm)
     async with session.limit_duration("reading the parent version"):
-        parent = await fetch_parent_files(session, attempt.history, parent_version, recipe)
+        parent = await fetch_parent_files(session, attempt.history, parent_version)
     return build_merge(header, source, parent, staleness)
 
 

@@ -22,7 +22,7 @@ from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_quer
 from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.errors import InputError
 from egressgate.limits import MAX_MODEL_BYTES
-from egressgate.lineage.model_metadata import METADATA_KEY
+from egressgate.lineage.model_metadata import METADATA_KEY, WeightType
 from egressgate.lineage.recipe import Recipe
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.privacy.plan import MAX_QUERY_COUNT
@@ -123,6 +123,13 @@ def init_model(
         ),
     ] = None,
     label: LabelOption = "init",
+    dtype: Annotated[
+        WeightType | None,
+        typer.Option(
+            help="The type of the weights that sites pull, which later versions inherit. By default, float64 "
+            "up to 16,777,216 values, and float32 above."
+        ),
+    ] = None,
     timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -132,7 +139,7 @@ def init_model(
     plan = read_plan_file(plan_file, MAX_QUERY_COUNT)
     model = _read_model_file(model_file) if model_file else None
     result = run_operation(
-        config, lambda session: initialize_model(session, label, plan, model), timeout_seconds
+        config, lambda session: initialize_model(session, label, plan, model, dtype=dtype), timeout_seconds
     )
     if model is not None:
         _warn_removed_metadata(model)

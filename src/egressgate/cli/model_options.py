@@ -12,7 +12,10 @@ from egressgate.privacy.plan import MAX_QUERY_COUNT, Plan
 QueryOption = Annotated[
     str | None,
     typer.Option(
-        "--query", metavar="NAME", help="Write only this query's tensors, as float32 with the plan's names."
+        "--query",
+        metavar="NAME",
+        help="Write only this query's tensors, with the plan's names: as bfloat16 if the model has that "
+        "type, and otherwise as float32.",
     ),
 ]
 QueryPlanOption = Annotated[

@@ -92,7 +92,7 @@ def _build_mismatch_error(start: int, size_bytes: int) -> VerificationError:
     return VerificationError("payload-digest", detail)
 
 
-def describe_payload(data: bytes) -> PayloadFile:
+def describe_payload(data: bytes | memoryview) -> PayloadFile:
     if not 0 < len(data) <= MAX_FILE_BYTES:
         raise InputError(f"a payload file has 1 to {MAX_FILE_BYTES} bytes, not {len(data)}")
     return PayloadFile(

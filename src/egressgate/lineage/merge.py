@@ -11,22 +11,23 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from egressgate.ledger.canonical import compute_digest
-from egressgate.limits import MAX_MODEL_BYTES
+from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage import estimator, pooling
 from egressgate.lineage.algorithms import MERGE_ALGORITHM
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
-from egressgate.lineage.model_file import convert_weights, decode_model, drain_tensors
-from egressgate.lineage.model_metadata import read_model_metadata
+from egressgate.lineage.model_file import convert_weights
+from egressgate.lineage.model_metadata import WeightType, list_tensor_headers, read_model_metadata
 from egressgate.lineage.optimizers import convert_to_direction, load_state
+from egressgate.lineage.precision import WEIGHT_SIZES_BYTES, drain_files, read_weight_type, restore_weights
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definition, Definitions, Mask, Selection
 from egressgate.lineage.releases import DeferralAllowance
 from egressgate.lineage.staleness import find_stale_rows
+from egressgate.lineage.tensor_files import Tensors, view_tensors
 from egressgate.lineage.version_payload import ModelFiles
-from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
+from egressgate.privacy.plan import Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
@@ -60,11 +61,12 @@ def screen_updates(
     staleness: Mapping[int, int],
     max_model_bytes: float | None = None,
     allowances: Mapping[int, DeferralAllowance] | None = None,
+    weight_type: WeightType = "float64",
 ) -> None:
     """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
     definitions: Definitions = dict(selection.definitions)
-    tensor_names = set(decode_model(parent_model))
-    free_bytes = (max_model_bytes or MAX_MODEL_BYTES) - len(parent_model)
+    tensor_names = set(list_tensor_headers(parent_model))
+    free_bytes = (max_model_bytes or MAX_GROWN_MODEL_BYTES) - len(parent_model)
     if recipe.rules.reserves_offset_growth:
         free_bytes -= OFFSET_GROWTH_BYTES * len(tensor_names)
     counts = _select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions
@@ -78,7 +80,7 @@ def screen_updates(
         if not len(usable.rows):
             continue
         if definition.digest not in tensor_names:
-            size_bytes = definition.query.size * VALUE_SIZE_BYTES + TENSOR_HEADER_BYTES
+            size_bytes = definition.query.size * WEIGHT_SIZES_BYTES[weight_type] + TENSOR_HEADER_BYTES
             if size_bytes > free_bytes:
                 selection.exclude_rows(usable, np.ones(len(usable.rows), np.bool_), "model-full")
                 continue
@@ -90,40 +92,35 @@ def screen_updates(
 
 def compute_model(definitions: Definitions, parent: ParentFiles, recipe: Recipe) -> ModelFiles:
     """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero."""
-    steps, state = _compute_steps(_select_inputs(definitions, recipe), parent.optimizer_state, recipe)
-    tensors = decode_model(parent.model)
-    while steps:
-        digest, step = steps.popitem()
-        weights = convert_weights(f"definition {digest}", tensors.get(digest, np.zeros(len(step))), len(step))
-        weights += step.reshape(weights.shape)
-        tensors[digest] = weights
-        del step  # It is as large as the copy that `drain_tensors` makes.
-    metadata = msgspec.structs.replace(
-        read_model_metadata(parent.model),
-        optimizer=recipe.optimizer_settings,
-        optimizer_state_sha256=compute_digest(state) if state else None,
-    )
-    return ModelFiles(drain_tensors(tensors, metadata.encode_header()), state)
-
-
-def _compute_steps(
-    definitions: Definitions, parent_state: bytes | bytearray, recipe: Recipe
-) -> tuple[dict[str, Floats], bytes]:
-    """Aggregate, and then apply the optimizer. Return the steps by definition digest, and its new state."""
-    state = load_state(parent_state, recipe)
-    steps = {
-        item.digest: _aggregate_updates(item, definitions, recipe) for item in _select_updates(definitions)
-    }
-    for digest, step in steps.items():
-        query, denominator = definitions[digest].query, definitions[digest].denominator
-        count_scale = denominator.clip_norm if denominator else 1.0
-        if recipe.optimizer_settings is None:
-            step *= recipe.learning_rate * query.clip_norm / count_scale
+    definitions, weight_type = _select_inputs(definitions, recipe), read_weight_type(parent.optimizer_state)
+    tensors, state = view_tensors(parent.model), load_state(parent.optimizer_state, recipe)
+    restore_weights(tensors, state)
+    for definition in _select_updates(definitions):
+        digest, step = definition.digest, _aggregate_updates(definition, definitions, recipe)
+        _convert_to_step(step, definition, state, recipe)
+        if digest in tensors:
+            weights = convert_weights(f"definition {digest}", tensors.pop(digest), len(step))
+            step = step.reshape(weights.shape)
+            step += weights
+            del weights
         else:
-            step *= query.clip_norm / count_scale
-            convert_to_direction(step, state, digest, recipe)
-            step *= recipe.learning_rate
-    return steps, drain_tensors(state) if state else b""
+            step += 0.0  # The sum of zero and -0.0 is 0.0.
+        tensors[digest] = step
+        del step  # `drain_files` frees each tensor once it is copied.
+    metadata = msgspec.structs.replace(read_model_metadata(parent.model), optimizer=recipe.optimizer_settings)
+    return drain_files(tensors, state, metadata, weight_type)
+
+
+def _convert_to_step(mean: Floats, definition: Definition, state: Tensors, recipe: Recipe) -> None:
+    """Overwrite `mean` with the optimizer's step, and advance `state`."""
+    clip_norm, denominator = definition.query.clip_norm, definition.denominator
+    count_scale = denominator.clip_norm if denominator else 1.0
+    if recipe.optimizer_settings is None:
+        mean *= recipe.learning_rate * clip_norm / count_scale
+    else:
+        mean *= clip_norm / count_scale
+        convert_to_direction(mean, state, definition.digest, recipe)
+        mean *= recipe.learning_rate
 
 
 def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:

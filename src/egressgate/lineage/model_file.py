@@ -1,99 +1,41 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
-import io
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
-from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 
 from egressgate.errors import InputError, NotFoundError
-from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.limits import MAX_MODEL_BYTES
-from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
+    ModelMetadata,
     QueryLayout,
+    WeightType,
     list_layouts,
     read_header_metadata,
     read_model_metadata,
 )
-from egressgate.lineage.version_payload import ModelFiles
+from egressgate.lineage.precision import (
+    MAX_WEIGHTS,
+    WEIGHT_SIZES_BYTES,
+    choose_weight_type,
+    drain_files,
+    read_weight_type,
+    restore_weights,
+)
+from egressgate.lineage.spool import Floats
+from egressgate.lineage.tensor_files import BFLOAT16, Tensors, get_type_name, view_tensors
+from egressgate.lineage.tensor_files import decode_model as decode_model
+from egressgate.lineage.tensor_files import encode_model as encode_model
+from egressgate.lineage.version_payload import MAX_STATE_PART_COUNT, STATE_PART_SIZE_BYTES, ModelFiles
 from egressgate.privacy.plan import Plan
 
-Tensors = dict[str, NDArray[Any]]
-
-# A data type that NumPy lacks is a record of its raw bits, whose field has the type's name in `TensorSpec`.
-_BFLOAT16 = np.dtype([("bfloat16", "<u2")])
-_DATA_TYPES: dict[str, np.dtype[Any]] = {
-    "BOOL": np.dtype("?"),
-    "C64": np.dtype("<c8"),
-    **{f"F{8 * size}": np.dtype(f"<f{size}") for size in (2, 4, 8)},
-    **{f"{kind}{8 * size}": np.dtype(f"<{kind.lower()}{size}") for kind in "IU" for size in (1, 2, 4, 8)},
-    "BF16": _BFLOAT16,
-    "F8_E4M3": np.dtype([("float8_e4m3fn", "u1")]),
-    "F8_E4M3FNUZ": np.dtype([("float8_e4m3fnuz", "u1")]),
-    "F8_E5M2": np.dtype([("float8_e5m2", "u1")]),
-    "F8_E5M2FNUZ": np.dtype([("float8_e5m2fnuz", "u1")]),
-    "F8_E8M0": np.dtype([("float8_e8m0fnu", "u1")]),
-    "F4": np.dtype([("float4_e2m1fn_x2", "u1")]),  # Two values of the last axis in each byte.
-}
-
-
-def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
-    """The bytes are reproducible only if `metadata` has at most one key: the library uses a hash map."""
-    return drain_tensors(dict(tensors), metadata)
-
-
-def drain_tensors(tensors: Tensors, metadata: dict[str, str] | None = None) -> bytes:
-    """Like `encode_model`, but remove each tensor from `tensors` once it is copied.
-
-    The library holds two copies of all values at once, so it only orders the header and names its types.
-    """
-    placeholders = {
-        name: TensorSpec(
-            dtype=_get_type_name(tensor), shape=(0,), data_ptr=np.asarray(tensor).ctypes.data, data_len=0
-        )
-        for name, tensor in tensors.items()
-    }
-    header, offset = msgspec.json.decode(serialize(placeholders, metadata)[8:]), 0
-    for name in (names := [name for name in header if name in tensors]):
-        shape = list(tensors[name].shape)
-        if header[name]["dtype"] == "F4":
-            shape[-1] *= 2
-        header[name] |= {"shape": shape, "data_offsets": [offset, offset := offset + tensors[name].nbytes]}
-    text, output = msgspec.json.encode(header), io.BytesIO()
-    text += b" " * (-len(text) % 8)
-    output.write(len(text).to_bytes(8, "little") + text)
-    for tensor in map(tensors.pop, names):
-        output.write(np.ascontiguousarray(tensor, tensor.dtype.newbyteorder("<")).data)
-    return output.getvalue()
-
-
 EMPTY_MODEL_FILES = ModelFiles(encode_model({}))
-
-
-def decode_model(model: bytes) -> Tensors:
-    """Return writable copies of the tensors."""
-    try:
-        views = deserialize(model)  # type: ignore[no-untyped-call]
-    except SafetensorError as error:
-        raise InputError(f"the model is not a safetensors file: {error}") from error
-    tensors = {}
-    for name, view in views:
-        try:
-            shape = [*view["shape"][:-1], view["shape"][-1] // 2] if view["dtype"] == "F4" else view["shape"]
-            tensors[name] = np.frombuffer(view["data"], _DATA_TYPES[view["dtype"]]).reshape(shape)
-        except (KeyError, ValueError):
-            raise InputError(
-                f"tensor {name!r} has the unsupported data type {view['dtype']} or shape {view['shape']}"
-            ) from None
-    return tensors
 
 
 def read_metadata(model: bytes) -> dict[str, str]:
@@ -103,37 +45,44 @@ def read_metadata(model: bytes) -> dict[str, str]:
 
 def convert_weights(name: str, tensor: NDArray[Any], value_count: int) -> Floats:
     """Return the tensor that the vector sum `name` updates, exactly, as float64."""
-    if tensor.dtype == _BFLOAT16:  # The upper half of a float32.
+    if tensor.dtype == BFLOAT16:  # The upper half of a float32.
         tensor = (tensor["bfloat16"].astype(np.uint32) << 16).view(np.float32)
     if tensor.dtype.kind not in "biuf":
         raise InputError(
-            f"the tensor of {name} has the data type {_get_type_name(tensor)}; save it as float32"
+            f"the tensor of {name} has the data type {get_type_name(tensor)}; save it as float32"
         )
     if tensor.size != value_count or not np.isfinite(tensor).all():
         raise InputError(f"the tensor of {name} must have {value_count} finite values")
     return tensor.astype(np.float64, copy=False)
 
 
-def _get_type_name(tensor: NDArray[Any]) -> str:
-    return tensor.dtype.names[0] if tensor.dtype.names else tensor.dtype.name
-
-
-def check_model_size(model: bytes) -> None:
-    if len(model) > MAX_MODEL_BYTES:
-        raise InputError(f"the model has {len(model)} bytes; the limit is {MAX_MODEL_BYTES}")
+def check_file_sizes(files: ModelFiles) -> ModelFiles:
+    if len(files.model) > MAX_MODEL_BYTES:
+        raise InputError(f"the model has {len(files.model)} bytes; the limit is {MAX_MODEL_BYTES}")
+    if len(files.optimizer_state) > (max_state_bytes := MAX_STATE_PART_COUNT * STATE_PART_SIZE_BYTES):
+        raise InputError(
+            f"the float64 weights and the optimizer's state have {len(files.optimizer_state)} bytes; the "
+            f"limit is {max_state_bytes}. Remove a tensor with `model publish --drop-tensor`"
+        )
+    return files
 
 
 def extract_query(model: bytes, query_name: str, layout: QueryLayout) -> bytes:
-    """Return one query's weights as float32, under the plan's tensor names or else under `query_name`."""
-    if (weights := decode_model(model).get(layout.definition_sha256)) is None:
+    """Return one query's weights as bfloat16 or else float32, named as in the plan or by `query_name`."""
+    if (weights := view_tensors(model).get(layout.definition_sha256)) is None:
         raise NotFoundError(
             f"this model version has no weights for query {query_name!r}, whose definition is "
             f"{layout.definition_sha256}; the vendor adds them with `model init`, `model publish` or a merge"
         )
-    if max(weights.max(), -weights.min()) > np.finfo(np.float32).max:
-        raise InputError(f"the weights of query {query_name!r} exceed float32; pull the whole model")
-    weights = weights.astype(np.float32)
+    if weights.dtype != BFLOAT16:
+        if _exceeds_type(weights, "float32"):
+            raise InputError(f"the weights of query {query_name!r} exceed float32; pull the whole model")
+        weights = weights.astype(np.float32, copy=False)
     return encode_model(_split_weights(weights, layout) or {query_name: weights}, {"format": "pt"})
+
+
+def _exceeds_type(weights: NDArray[Any], weight_type: WeightType) -> bool:
+    return bool(max(weights.max(initial=0), -weights.min(initial=0)) > MAX_WEIGHTS[weight_type])
 
 
 def _split_weights(weights: NDArray[Any], layout: QueryLayout) -> Tensors:
@@ -145,13 +94,24 @@ def _split_weights(weights: NDArray[Any], layout: QueryLayout) -> Tensors:
     return views
 
 
-def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
-    """Return `model` with a float64 tensor for each vector sum of `plan`.
+class _Model(NamedTuple):
+    tensors: Tensors  # The weights are float64.
+    metadata: ModelMetadata
+
+
+def build_initial_files(plan: Plan, model: bytes | None, weight_type: WeightType | None = None) -> ModelFiles:
+    """Return `model` with a tensor of `weight_type` for each vector sum of `plan`.
 
     Its initial value is the query's `tensors`, or a tensor with the query's name or definition digest. The
     default is zeros. Other tensors are kept, and no merge changes them.
     """
-    return _complete_model(plan, {} if model is None else _decode_weights(model), EMPTY_MODEL_FILES.model)
+    if weight_type is not None and weight_type not in WEIGHT_SIZES_BYTES:
+        raise InputError(f"dtype must be one of {', '.join(WEIGHT_SIZES_BYTES)}, not {weight_type!r}")
+    given = {} if model is None else _decode_weights(model)
+    initial = _complete_model(plan, given, _Model({}, ModelMetadata()), weight_type or "float64")
+    digests = {layout.definition_sha256 for layout in list_layouts(plan).values()}
+    weight_type = weight_type or choose_weight_type(sum(initial.tensors[digest].size for digest in digests))
+    return check_file_sizes(drain_files(initial.tensors, {}, initial.metadata, weight_type))
 
 
 def _decode_weights(model: bytes) -> Tensors:
@@ -160,14 +120,14 @@ def _decode_weights(model: bytes) -> Tensors:
     return tensors
 
 
-def build_published_model(
-    plan: Plan | None, model: bytes, parent_model: bytes, site_plans: Iterable[Plan] = ()
-) -> bytes:
-    """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits.
+def build_published_files(
+    plan: Plan | None, model: bytes, parent: ModelFiles, site_plans: Iterable[Plan] = ()
+) -> ModelFiles:
+    """Return `model` as `build_initial_files` does, with the parent's value for each tensor that it omits.
 
     Without `plan`, `site_plans` show the other definitions that a tensor's name could mean.
     """
-    given = _decode_weights(model)
+    given, parent_model = _decode_weights(model), parent.model
     layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
     site_queries = [query for each in site_plans for query in list_layouts(each).items()]
     site_layouts = [layout for _, layout in site_queries]
@@ -188,13 +148,25 @@ def build_published_model(
                 f"tensor {min(new_names)[:80]!r} has the weights of the sites' query {query_name!r}, whose "
                 "names the parent does not record; pass --plan"
             )
-    return _complete_model(plan, given, parent_model)
+    parent_tensors, state = _view_files(parent)
+    weight_type = read_weight_type(parent.optimizer_state)
+    published = _complete_model(
+        plan, given, _Model(parent_tensors, read_model_metadata(parent_model)), weight_type
+    )
+    return check_file_sizes(drain_files(published.tensors, state, published.metadata, weight_type))
+
+
+def _view_files(files: ModelFiles) -> tuple[Tensors, Tensors]:
+    """Return the model's tensors, with float64 weights, and the optimizer's state."""
+    tensors = view_tensors(files.model)
+    restore_weights(tensors, state := view_tensors(files.optimizer_state) if files.optimizer_state else {})
+    return tensors, state
 
 
 def list_changed_names(given: Tensors, parent_model: bytes) -> set[str]:
     """Return the names in `given`, except digests, whose tensor the parent lacks or has with other bytes."""
     names = {name for name in given if not DIGEST_PATTERN.fullmatch(name)}
-    parent = decode_model(parent_model) if names else {}
+    parent = view_tensors(parent_model) if names else {}
     return {name for name in names if name not in parent or given[name].tobytes() != parent[name].tobytes()}
 
 
@@ -225,27 +197,24 @@ def drop_tensors(files: ModelFiles, names: Collection[str]) -> ModelFiles:
     """Return `files` without the tensors `names`, their optimizer state and their queries' metadata."""
     if not names:
         return files
-    tensors, metadata = decode_model(files.model), read_model_metadata(files.model)
+    (tensors, state), metadata = _view_files(files), read_model_metadata(files.model)
     for name in sorted(set(names)):
         if tensors.pop(name, None) is None:
             raise InputError(
                 f"the parent has no tensor {name[:80]!r}; a query's tensor is named by its definition digest"
             )
-    state = decode_model(files.optimizer_state) if files.optimizer_state else {}
     state = {key: tensor for key, tensor in state.items() if key.partition("/")[0] not in names}
-    encoded_state = drain_tensors(state) if state else b""
-    metadata = replace(
-        metadata,
-        optimizer_state_sha256=compute_payload_digest(encoded_state),
-        queries={
-            name: each for name, each in metadata.queries.items() if each.definition_sha256 not in names
-        },
-    )
-    return ModelFiles(drain_tensors(tensors, metadata.encode_header()), encoded_state)
+    queries = {
+        name: layout for name, layout in metadata.queries.items() if layout.definition_sha256 not in names
+    }
+    weight_type = read_weight_type(files.optimizer_state)
+    return drain_files(tensors, state, replace(metadata, queries=queries), weight_type)
 
 
-def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> bytes:
-    parent, metadata = decode_model(parent_model), read_model_metadata(parent_model)
+def _complete_model(
+    plan: Plan | None, given: Tensors, parent_model: _Model, weight_type: WeightType
+) -> _Model:
+    parent, metadata = parent_model
     # The name in `given` and the size of each tensor that a merge updates, by definition digest.
     updates = {name: (name, tensor.size) for name, tensor in parent.items() if DIGEST_PATTERN.fullmatch(name)}
     layouts = metadata.queries
@@ -269,9 +238,9 @@ def _complete_model(plan: Plan | None, given: Tensors, parent_model: bytes) -> b
     for digest, (name, size) in updates.items():
         tensor = tensors.pop(name) if name in given else tensors.get(digest, np.zeros(size))
         tensors[digest] = convert_weights(name, tensor, size)
-    encoded = encode_model(tensors, replace(metadata, queries=metadata.queries | layouts).encode_header())
-    check_model_size(encoded)
-    return encoded
+        if (name in given or digest in given) and _exceeds_type(tensors[digest], weight_type):
+            raise InputError(f"the tensor of {name} has a value outside the range of {weight_type}")
+    return _Model(tensors, replace(metadata, queries=metadata.queries | layouts))
 
 
 def _join_tensors(given: Tensors, layouts: Mapping[str, QueryLayout], parent: Tensors) -> Tensors:

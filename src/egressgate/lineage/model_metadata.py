@@ -15,6 +15,8 @@ from egressgate.privacy.plan import Plan
 METADATA_KEY = "egressgate"
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
+WeightType = Literal["float64", "float32", "bfloat16"]  # Of the weights that sites pull.
+
 
 class QueryLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Which tensor of a model a vector sum updates, and how its values divide into the plan's tensors."""
@@ -49,16 +51,36 @@ class _SafetensorsHeader(msgspec.Struct):
     metadata: dict[str, str] | None = msgspec.field(default=None, name="__metadata__")
 
 
-def read_header_metadata(model: bytes) -> dict[str, str]:
+class TensorHeader(msgspec.Struct):
+    dtype: str
+    shape: list[int]
+    data_offsets: tuple[int, int]
+
+
+def list_tensor_headers(logged_file: bytes | bytearray) -> dict[str, TensorHeader]:
+    try:
+        items = msgspec.json.decode(_read_header(logged_file), type=dict[str, msgspec.Raw])
+        items.pop("__metadata__", None)
+        return {name: msgspec.json.decode(item, type=TensorHeader) for name, item in items.items()}
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise FormatError(f"the model's header is invalid: {error}") from error
+
+
+def has_bfloat16_weights(logged_model: bytes) -> bool:
+    headers = list_tensor_headers(logged_model)
+    return any(DIGEST_PATTERN.fullmatch(name) and header.dtype == "BF16" for name, header in headers.items())
+
+
+def read_header_metadata(model: bytes | bytearray) -> dict[str, str]:
     """Return the metadata of a safetensors file. The library reads it only from a path."""
     return msgspec.json.decode(_read_header(model), type=_SafetensorsHeader).metadata or {}
 
 
 def list_definition_digests(logged_model: bytes) -> set[str]:
-    return set(filter(DIGEST_PATTERN.fullmatch, msgspec.json.decode(_read_header(logged_model))))
+    return set(filter(DIGEST_PATTERN.fullmatch, list_tensor_headers(logged_model)))
 
 
-def _read_header(model: bytes) -> bytes:
+def _read_header(model: bytes | bytearray) -> bytes | bytearray:
     return model[8 : 8 + int.from_bytes(model[:8], "little")]
 
 

@@ -6,30 +6,26 @@ The state is a set of float64 tensors, each named DEFINITION_DIGEST/NAME, where 
 
 import math
 
-import msgspec
 import numpy as np
 
 from egressgate.lineage.matrices import list_column_ranges
-from egressgate.lineage.model_file import Tensors
+from egressgate.lineage.precision import WEIGHTS_SUFFIX
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.spool import Floats
+from egressgate.lineage.tensor_files import Tensors, view_tensors
 
 _STATE_NAMES = {"sgd": ("momentum_buffer",), "adam": ("exp_avg", "exp_avg_sq", "step")}
 
 
 def load_state(parent_state: bytes | bytearray, recipe: Recipe) -> Tensors:
-    """Return a copy of the state that `recipe` continues. A change of optimizer starts from zeros.
+    """Return a copy of the weights and the state that `recipe` continues. Another optimizer starts at zero.
 
     A `bytearray` is emptied, because Adam's state has twice the size of the weights.
     """
-    if not parent_state or recipe.optimizer_settings is None:
-        return {}
-    names, state = _STATE_NAMES[recipe.optimizer], {}
-    data_offset = 8 + int.from_bytes(parent_state[:8], "little")
-    for key, tensor in msgspec.json.decode(parent_state[8:data_offset]).items():
-        if key.partition("/")[2] in names:
-            offset = data_offset + tensor["data_offsets"][0]
-            state[key] = np.frombuffer(parent_state, "<f8", tensor["shape"][0], offset).astype(np.float64)
+    suffixes = (WEIGHTS_SUFFIX, *(_STATE_NAMES[recipe.optimizer] if recipe.optimizer_settings else ()))
+    views = view_tensors(parent_state) if parent_state else {}
+    state = {key: view.astype(np.float64) for key, view in views.items() if key.endswith(suffixes)}
+    views.clear()
     if isinstance(parent_state, bytearray):
         parent_state.clear()
     return state

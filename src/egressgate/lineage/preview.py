@@ -8,8 +8,9 @@ from egressgate.errors import InputError
 from egressgate.ledger.canonical import Count, Digest, Name
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.roster import TreeHead
-from egressgate.lineage.model_file import decode_model, encode_model, read_metadata
+from egressgate.lineage.model_file import encode_model, read_metadata
 from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.tensor_files import view_tensors
 
 _METADATA_KEY = "egressgate-dry-run"
 
@@ -28,7 +29,7 @@ class MergePin(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 
 def encode_preview(model: bytes, pin: MergePin) -> bytes:
-    return encode_model(decode_model(model), {_METADATA_KEY: msgspec.json.encode(pin).decode()})
+    return encode_model(view_tensors(model), {_METADATA_KEY: msgspec.json.encode(pin).decode()})
 
 
 def decode_pin(preview: bytes) -> MergePin:

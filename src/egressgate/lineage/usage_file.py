@@ -6,6 +6,7 @@ tree, and the excluded sites. Each part is MessagePack. See journal/usage-pages.
 
 import itertools
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
 
 import msgspec
@@ -22,6 +23,7 @@ from egressgate.lineage.version_payload import (
     SiteUsage,
     VersionPayload,
     decode_version_part,
+    split_state,
 )
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof
 
@@ -35,15 +37,18 @@ class _Index(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     page_sizes_bytes: Annotated[list[Count], _PAGE_LIST]
 
 
-def split_version(payload: VersionPayload) -> tuple[FileVersion, dict[PayloadFile, bytes]]:
+def split_version(payload: VersionPayload) -> tuple[FileVersion, dict[PayloadFile, memoryview]]:
     """Return the stored form of `payload`, and the content of each of its files."""
     tree = UsageTree(decode_manifest(payload.manifest).version, payload.salt_seed, payload.sites)
-    contents = [encode_usage(payload, tree), *filter(None, payload.files)]
+    model, state = payload.files
+    contents = [memoryview(encode_usage(payload, tree)), memoryview(model), *split_state(state)]
+    with ThreadPoolExecutor() as pool:
+        files = tuple(pool.map(describe_payload, contents))
     version = FileVersion(
         manifest=payload.manifest,
         release_count=payload.release_count,
         optimizer=payload.optimizer or None,
-        payload_files=tuple(map(describe_payload, contents)),
+        payload_files=files,
     )
     return version, dict(zip(version.payload_files, contents, strict=True))
 

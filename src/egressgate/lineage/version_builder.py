@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from egressgate.errors import InputError
 from egressgate.ledger.cadence import list_covered_days
 from egressgate.ledger.canonical import compute_digest, encode_canonical
-from egressgate.limits import MAX_MODEL_BYTES
+from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
-from egressgate.lineage.model_file import check_model_size
+from egressgate.lineage.model_file import check_file_sizes
 from egressgate.lineage.model_ledger import UsageTree
 from egressgate.lineage.model_metadata import read_header_metadata
+from egressgate.lineage.precision import read_weight_type
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import DeferralAllowance, SiteReleases
@@ -108,18 +109,19 @@ def build_merge(
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
-    if logged_reasons is None:
-        screen_updates(selection, parent.model, recipe, staleness, None, source.allowances)
-        _refuse_full_model(selection, source)
-    else:
+    max_model_bytes, weight_type = None, read_weight_type(parent.optimizer_state)
+    if logged_reasons is not None:
         max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
-        screen_updates(selection, parent.model, recipe, staleness, max_model_bytes, source.allowances)
+    screen_updates(
+        selection, parent.model, recipe, staleness, max_model_bytes, source.allowances, weight_type
+    )
+    if logged_reasons is None:
+        _refuse_full_model(selection, source)
 
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
     statistics_sha256, statistics = compute_version_statistics(definitions)
-    files = compute_model(definitions, parent, recipe)
-    check_model_size(files.model)
+    files = check_file_sizes(compute_model(definitions, parent, recipe))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
 
@@ -137,7 +139,8 @@ def _refuse_full_model(selection: Selection, source: MergeInput) -> None:
     names = ", ".join(sites[:5]) + (f" and {len(sites) - 5} more sites" if len(sites) > 5 else "")
     raise ModelFullError(
         f"the updates of {names} need a new tensor, which would take the model past its limit of "
-        f"{MAX_MODEL_BYTES:,} bytes. Remove tensors that are no longer needed with "
+        f"{MAX_GROWN_MODEL_BYTES:,} bytes for tensors that a merge adds. Add it with `model init` or "
+        "`model publish --plan`, remove tensors that are no longer needed with "
         "`model publish --drop-tensor`, or discard those sites' releases with --exclude-site",
         slots,
     )

@@ -1,5 +1,8 @@
 """The payload of a version, which only the vendor may read, and its stored forms."""
 
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from typing import Annotated, Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -15,6 +18,10 @@ from egressgate.tlog.merkle import Frontier
 MAX_SLOT_COUNT = 65_536
 SALT_SEED_SIZE_BYTES = 32
 FILE_VERSION_FORMAT = 3
+# A larger state, which release 0.6.0 could not log, has parts: each upload request describes its file.
+MAX_WHOLE_STATE_BYTES = 512 * 2**20
+STATE_PART_SIZE_BYTES = 128 * 2**20
+MAX_STATE_PART_COUNT = 64
 
 Value = TypeVar("Value")
 SaltSeed = Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
@@ -24,7 +31,25 @@ class ModelFiles(NamedTuple):
     """The safetensors files of a version."""
 
     model: bytes
-    optimizer_state: bytes = b""  # Empty if there is none. No site downloads it.
+    # With the float64 weights of a rounded model. Empty if there is none. No site downloads it.
+    optimizer_state: bytes = b""
+
+
+def split_state(state: bytes) -> list[memoryview]:
+    """Return the content of each file that stores `state`."""
+    size_bytes = STATE_PART_SIZE_BYTES if len(state) > MAX_WHOLE_STATE_BYTES else MAX_WHOLE_STATE_BYTES
+    return [memoryview(state)[start : start + size_bytes] for start in range(0, len(state), size_bytes)]
+
+
+def combine_state_digests(part_digests: Sequence[str]) -> str | None:
+    if len(part_digests) < 2:
+        return next(iter(part_digests), None)
+    return sha256(bytes.fromhex("".join(part_digests))).hexdigest()
+
+
+def compute_state_digest(state: bytes) -> str | None:
+    with ThreadPoolExecutor() as pool:
+        return combine_state_digests([digest.hexdigest() for digest in pool.map(sha256, split_state(state))])
 
 
 class RosterHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -78,8 +103,10 @@ class FileVersion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     manifest: bytes
     release_count: Count
     optimizer: OptimizerSettings | None
-    # The usage, the model, and the optimizer's state if there is one.
-    payload_files: Annotated[tuple[PayloadFile, ...], msgspec.Meta(min_length=2, max_length=3)]
+    # The usage, the model, and the parts of the optimizer's state.
+    payload_files: Annotated[
+        tuple[PayloadFile, ...], msgspec.Meta(min_length=2, max_length=2 + MAX_STATE_PART_COUNT)
+    ]
 
     @property
     def usage_file(self) -> PayloadFile:
@@ -90,8 +117,8 @@ class FileVersion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return self.payload_files[1]
 
     @property
-    def state_file(self) -> PayloadFile | None:
-        return next(iter(self.payload_files[2:]), None)
+    def state_files(self) -> tuple[PayloadFile, ...]:
+        return self.payload_files[2:]
 
 
 StoredVersion = VersionPayload | FileVersion

@@ -24,7 +24,7 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
 from egressgate.api.used_shards import RECORD_USED_SHARDS
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
-from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.site_removal import find_removal
@@ -189,7 +189,8 @@ class ModelLogService:
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
-            router.add_signed(model_log.DESCRIBE_MODEL, self._describe_model, *options)
+            router.add_signed(model_log.DESCRIBE_MODEL, self._describe_older_model, *options)
+            router.add_signed(model_log.DESCRIBE_ANY_MODEL, self._describe_model, *options)
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(READ_SITE_WITHDRAWALS, self._withdrawals.read_site_withdrawals, *options)
         return _Routes(log_key if reply_key else None, router)
@@ -298,6 +299,17 @@ class ModelLogService:
         await self._authorize_pull(request, signer)
         file = await self._versions.describe_model(self._find_version(request.version))
         return model_log.ModelDescription(file=file)
+
+    async def _describe_older_model(
+        self, request: model_log.ModelRequest, signer: VerifierKey
+    ) -> model_log.ModelDescription:
+        description = await self._describe_model(request, signer)
+        if not await self._versions.is_readable_by_older_sites(self._find_version(request.version)):
+            raise UpgradeNeededError(
+                f"upgrade needed: version {request.version} has bfloat16 weights or exceeds 512 MiB; "
+                "pull it with egressgate 0.7.0 or later"
+            )
+        return description
 
     async def _read_model_chunks(self, request: model_log.ModelChunksRequest, signer: VerifierKey) -> Chunks:
         await self._authorize_pull(request, signer)

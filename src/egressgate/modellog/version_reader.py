@@ -9,6 +9,7 @@ from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, ProvenRecord, UsageTree
+from egressgate.lineage.model_metadata import has_bfloat16_weights
 from egressgate.lineage.usage_file import decode_usage, locate_index, locate_page, prove_record
 from egressgate.lineage.version_payload import (
     FileVersion,
@@ -23,6 +24,7 @@ from egressgate.signedlog.log import SignedLog
 
 _CACHED_TREE_COUNT = 32
 _CACHED_MODEL_COUNT = 4
+_MAX_OLDER_FILE_BYTES = 512 * 2**20
 
 Part = TypeVar("Part")
 
@@ -111,6 +113,23 @@ class VersionReader:
 
     async def describe_model(self, version: LoggedVersion) -> PayloadFile:
         return (await self._load_model(version)).file
+
+    async def read_header(self, model_file: PayloadFile) -> bytes:
+        """Return a prefix of the safetensors file that has its header."""
+        prefix = bytearray()
+        for index in range(model_file.chunk_count):
+            prefix += await self._log.read_chunks(model_file, range(index, index + 1))
+            if len(prefix) >= 8 + int.from_bytes(prefix[:8], "little"):
+                break
+        return bytes(prefix)
+
+    async def is_readable_by_older_sites(self, version: LoggedVersion) -> bool:
+        """Release 0.6.0 cannot convert bfloat16 weights, or decode the description of a larger file."""
+        file, data = await self._load_model(version)
+        if file.size_bytes > _MAX_OLDER_FILE_BYTES:
+            return False
+        header = data or await self.read_header(file)
+        return not await self._run_in_worker(lambda: has_bfloat16_weights(header))
 
     async def read_model_chunks(self, version: LoggedVersion, chunks: range) -> bytes:
         return await self._read_chunks(await self._load_model(version), chunks)

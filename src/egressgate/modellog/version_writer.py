@@ -8,13 +8,18 @@ from egressgate.api.payloads import MissingChunks
 from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
 from egressgate.lineage.model_metadata import verify_state_digest
 from egressgate.lineage.usage_file import encode_usage
-from egressgate.lineage.version_payload import FileVersion, FleetUsage, StoredVersion, decode_version_payload
+from egressgate.lineage.version_payload import (
+    FileVersion,
+    FleetUsage,
+    StoredVersion,
+    combine_state_digests,
+    decode_version_payload,
+)
 from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.usage_evidence import require_evidence
 from egressgate.modellog.version_reader import VersionReader
@@ -93,8 +98,10 @@ class VersionWriter:
             if isinstance(stored, FileVersion):
                 if not all(map(self._log.payloads.has_file, stored.payload_files)):
                     raise NotFoundError(f"the leader lacks a file of version {manifest.version}; upload it")
-                header = await self._read_header(stored.model_file)
-                verify_state_digest(header, stored.state_file.sha256 if stored.state_file else None)
+                header = await self._reader.read_header(stored.model_file)
+                verify_state_digest(
+                    header, combine_state_digests([file.sha256 for file in stored.state_files])
+                )
             usage = await self._reader.read_usage(stored)
             tree = await self._run_in_worker(lambda: verify_usage(manifest, usage, cursors))
             if isinstance(stored, FileVersion):
@@ -105,15 +112,6 @@ class VersionWriter:
                 raise VerificationError("usage-range", "release_count is not the sum over the sites")
         await require_evidence(self._log, self._mirror, usage.sites, cursors, evidence)
         return usage
-
-    async def _read_header(self, model_file: PayloadFile) -> bytes:
-        """Return a prefix of the safetensors file that has its header."""
-        prefix = bytearray()
-        for index in range(model_file.chunk_count):
-            prefix += await self._log.read_chunks(model_file, range(index, index + 1))
-            if len(prefix) >= 8 + int.from_bytes(prefix[:8], "little"):
-                break
-        return bytes(prefix)
 
     async def _commit_version(self, payload: bytes, manifest: Manifest, usage: FleetUsage | None) -> int:
         async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:

@@ -104,7 +104,7 @@ async def fail_verification(vendor: SimulatedVendor) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def limit_model(vendor: SimulatedVendor) -> AsyncIterator[None]:
     await deliver_wide_update(vendor, vendor.sites[1])
-    with mock.patch.object(merge, "MAX_MODEL_BYTES", 10_000):
+    with mock.patch.object(merge, "MAX_GROWN_MODEL_BYTES", 10_000):
         yield
 
 
@@ -206,7 +206,7 @@ def test_site_whose_tensors_do_not_fit_leaves_the_space_to_another(clip_norm: in
         for age_days in range(2):
             plan_toml = WIDE_PLAN_TOML.replace(b"1.0", b"%d.%d" % (clip_norm, age_days))
             await deliver_wide_update(vendor, vendor.sites[1], age_days, plan_toml)
-        with mock.patch.object(merge, "MAX_MODEL_BYTES", 500_000):
+        with mock.patch.object(merge, "MAX_GROWN_MODEL_BYTES", 500_000):
             result = await merge_releases(vendor.session, "week")
         assert (result.release_count, list(result.deferred_sites)) == (2, [SITE])
 
@@ -224,7 +224,7 @@ async def test_dropping_a_tensor_makes_room_and_keeps_pending_updates(vendor: Si
     for site in vendor.sites:
         site.approve_plan(PLAN_TOML.replace(b"1.0", b"2.0"))
     await vendor.deliver_updates(base_version=2)
-    with mock.patch.object(merge, "MAX_MODEL_BYTES", len(await fetch_model(session))):
+    with mock.patch.object(merge, "MAX_GROWN_MODEL_BYTES", len(await fetch_model(session))):
         with pytest.raises(InputError, match="model publish --drop-tensor"):
             await merge_releases(session, "second")
         with pytest.raises(InputError, match="the parent has no tensor 'update'"):

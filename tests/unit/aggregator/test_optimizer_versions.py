@@ -89,7 +89,7 @@ async def test_recomputation_detects_another_state_beside_equal_weights(vendor: 
 async def test_model_that_does_not_fit_uses_no_release(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(merge, "MAX_MODEL_BYTES", 100)
+        patch.setattr(merge, "MAX_GROWN_MODEL_BYTES", 100)
         for operation in (merge_releases, preview_merge):
             with pytest.raises(InputError, match="site-0000, site-0001 need a new tensor"):
                 await operation(vendor.session, "week")
@@ -101,7 +101,7 @@ async def test_model_that_does_not_fit_uses_no_release(vendor: SimulatedVendor) 
 async def test_version_that_excluded_updates_as_model_full_still_verifies(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(merge, "MAX_MODEL_BYTES", 100)
+        patch.setattr(merge, "MAX_GROWN_MODEL_BYTES", 100)
         patch.setattr(version_builder, "_refuse_full_model", lambda *_: None)
         assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"model-full": 2}
     with pytest.raises(VerificationError):

@@ -5,8 +5,9 @@ import pytest
 import safetensors.numpy
 
 from egressgate.errors import InputError
-from egressgate.lineage.model_file import build_initial_model, build_published_model, decode_model
+from egressgate.lineage.model_file import decode_model
 from egressgate.privacy.plan import Plan, Query
+from tests.unit.lineage.test_model_file import build_initial_model, build_published_model
 
 QUERY = Query(name="adapter", kind="vector_sum", column="x", tensors={"w": (2,)}, clip_norm=1)
 PLAN = Plan(privacy_unit="unit", queries=(QUERY,))

@@ -141,7 +141,7 @@ def test_noise_alone_gives_a_step_within_the_clip_norm_and_no_exclusion():
 
 
 def test_full_model_keeps_the_most_widely_released_definition(monkeypatch):
-    monkeypatch.setattr(merge, "MAX_MODEL_BYTES", 400)
+    monkeypatch.setattr(merge, "MAX_GROWN_MODEL_BYTES", 400)
     tensors, exclusions = run_merge([build_pair(0, 1, MEAN, plan="other-clip"), *build_honest_pairs()[1:]])
     assert (list(tensors), exclusions) == ([DIGEST], [(0, "model-full")])
 
@@ -153,9 +153,9 @@ def test_new_tensor_fits_only_with_the_longer_offsets_of_the_others(monkeypatch:
     parent = encode_model({f"layer-{index}": np.zeros(1, np.float32) for index in range(200)})
     pair, outcomes = build_pair(0, 1, np.zeros(2000), plan="wide"), set()
     for spare_bytes in range(0, 5000, 500):
-        monkeypatch.setattr(merge, "MAX_MODEL_BYTES", len(parent) + 8 * 2000 + spare_bytes)
+        monkeypatch.setattr(merge, "MAX_GROWN_MODEL_BYTES", len(parent) + 8 * 2000 + spare_bytes)
         tensors, exclusions = run_merge([pair], parent=parent)
-        assert len(encode_model(tensors)) <= merge.MAX_MODEL_BYTES
+        assert len(encode_model(tensors)) <= merge.MAX_GROWN_MODEL_BYTES
         outcomes.add(tuple(exclusions))
     assert outcomes == {(), ((0, "model-full"),)}
 

@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from egressgate.errors import InputError
 from egressgate.lineage.merge import compute_model
 from egressgate.lineage.model_file import (
-    build_initial_model,
-    build_published_model,
+    build_initial_files,
+    build_published_files,
     decode_model,
     encode_model,
 )
@@ -28,6 +28,14 @@ from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_honest_pair
 
 PLAN = PLANS["standard"]
 BFLOAT16_WEIGHTS = ("BF16", [3], bytes.fromhex("803f 00c0 003f"))  # 1, -2 and 0.5.
+
+
+def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
+    return build_initial_files(plan, model).model
+
+
+def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) -> bytes:
+    return build_published_files(plan, model, ModelFiles(parent_model)).model
 
 
 def build_file(**tensors: tuple[str, list[int], bytes]) -> bytes:

@@ -1,6 +1,7 @@
 """Reads the model log: every entry and manifest, this site's usage records, and model files."""
 
 import asyncio
+import io
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -17,13 +18,14 @@ from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Witness
 from egressgate.lineage.manifest import Manifest, verify_model_digest
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.transport.chunk_transfer import download_payload
+from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
@@ -105,19 +107,33 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         chain, version = _require_chain(self._site.chain), manifest.version
         notes = chain.notes
         request = model_log.ModelRequest(roster_notes=notes, version=version)
-        file = (await await_reply(self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds))).file
+        file = (await await_reply(self._describe_model(request, timeout_seconds))).file
         verify_model_digest(manifest, file.sha256)
 
-        async def fetch_range(chunks: range) -> bytes:
+        content = io.BytesIO()  # Its value needs no copy.
+
+        async def copy_range(chunks: range) -> None:
             request = model_log.ModelChunksRequest(
                 roster_notes=notes, version=version, start=chunks.start, end=chunks.stop
             )
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
-            return (await await_reply(reply)).data
+            data = require_chunk_count(chunks, (await await_reply(reply)).data)
+            file.verify_chunks(chunks.start, data)
+            content.seek(file.locate_chunks(chunks).start)
+            content.write(data)
 
         # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
         self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
-        return await download_payload(file, fetch_range, timeout_seconds)
+        await download_chunks(file, copy_range, timeout_seconds)
+        file.verify_digest(compute_digest(model := content.getvalue()))
+        return model
+
+    async def _describe_model(
+        self, request: model_log.ModelRequest, timeout_seconds: float
+    ) -> model_log.ModelDescription:
+        with suppress(UpgradeNeededError):
+            return await self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds)
+        return await self._call_signed(model_log.DESCRIBE_ANY_MODEL, request, timeout_seconds)
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> model_log.ModelHead:
         request = model_log.ModelHeadRequest(
