@@ -2,11 +2,12 @@
 
     python -m benchmarks.weekly_merge --rank 8 [--encoding int16] [--recipe 'optimizer = "adam"']
     python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000]
+    python -m benchmarks.weekly_merge --sites 12 --values 41943040 --tensors 448 --nights 1 --dtype bfloat16
 
 Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
 is the reference plan's 40 releases; with --rank, 39 of them and an adapter; or with --values, a count and two
 updates that share them. Every value of the model and the statistics is checked against a plain reference.
-The roofline sends each payload through TLS once, hashes it once, and visits each value twice, on all cores.
+The roofline sends each payload through TLS, hashes it and sums it, all twice, on all cores.
 """
 
 import argparse
@@ -52,7 +53,7 @@ from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import MAX_INLINE_PAYLOAD_BYTES
-from egressgate.lineage.model_file import decode_model
+from egressgate.lineage.model_file import convert_weights, decode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
@@ -70,6 +71,7 @@ from tests.unit.aggregator.vendor import change_enrolment
 
 NIGHT_COUNTS = (28, 10, *[7] * 10, *[4] * 8)  # By slot, repeated.
 FIRST_RELEASE_INDEX = 5  # After the genesis entry, the format, the budget, the plan and the period.
+NIGHTS_VARIABLE = "WEEKLY_MERGE_NIGHTS"
 UNIT_COUNT = 1000  # In each release.
 EPSILON = "100"
 TIMEOUT_SECONDS = 900
@@ -97,8 +99,18 @@ def build_adapter_plan(rank: int, encoding: str) -> bytes:
     return tomli_w.dumps(plan).encode()
 
 
+def build_tensor_plan(value_count: int, tensor_count: int, encoding: str) -> bytes:
+    size, remainder = divmod(value_count, tensor_count)
+    shapes = {f"tensor-{index}": (size + (index < remainder),) for index in range(tensor_count)}
+    adapter = {"name": "adapter", "kind": "vector_sum", "column": "gradient", "denominator": "tasks"}
+    adapter |= {"tensors": shapes, "clip_norm": 1.0, "encoding": encoding, "weight": 10}
+    count = {"name": "tasks", "kind": "count", "clip_norm": 1.0}
+    return tomli_w.dumps({"privacy_unit": "contract_id", "query": [count, adapter]}).encode()
+
+
 def get_night_count(slot: int) -> int:
-    return NIGHT_COUNTS[slot % len(NIGHT_COUNTS)]
+    """The processes that deliver inherit the variable."""
+    return int(os.environ.get(NIGHTS_VARIABLE, 0)) or NIGHT_COUNTS[slot % len(NIGHT_COUNTS)]
 
 
 def build_site_log(vendor: Vendor, slot: int, plan_toml: bytes) -> SiteLogBuilder:
@@ -232,7 +244,7 @@ def compute_reference_step(
 
 
 def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range) -> None:
-    """Compare the first version with the reference."""
+    """Compare the first merge with the reference."""
     plan, site_counts = parse_plan(plan_toml), Counter(map(get_night_count, slots))
     recipe = run_operation(config_file, recompute_version, TIMEOUT_SECONDS).summary.recipe
     export = functools.partial(export_statistics, include_updates=True, include_wide_values=True)
@@ -248,12 +260,16 @@ def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range)
     sigmas = {name: charge.grid_sigma / GRID_BOUND for name, charge in charges.items()}
     for query in plan.queries:
         expected = sum(sums[query.name, count] for count in site_counts) / GRID_BOUND * query.clip_norm
-        np.testing.assert_allclose(totals[query.name], expected, rtol=1e-9)
+        np.testing.assert_allclose(np.fromiter(totals[query.name], float), expected, rtol=1e-9)
         if query.kind == "vector_sum":
             expected = compute_reference_step(query, sums, site_counts, sigmas, recipe)
             if recipe.optimizer == "adam":  # The first step with momentum is the mean itself.
                 expected /= np.abs(expected) + recipe.eps
-            np.testing.assert_allclose(tensors[plan.definition_digests[query.name]], expected, rtol=1e-9)
+            tensor = tensors[plan.definition_digests[query.name]]
+            tolerance = {8: 1e-9, 4: 2**-23, 2: 2**-7}[tensor.itemsize]
+            np.testing.assert_allclose(
+                convert_weights(query.name, tensor, query.size), expected, rtol=tolerance
+            )
     release_counts = [site.release_count for site in run_operation(config_file, describe_version).sites[1:]]
     if release_counts != [get_night_count(slot) * len(plan.queries) for slot in slots]:
         raise ValueError("the version does not list every release of every site")
@@ -291,7 +307,7 @@ def time_command(cluster: Cluster, program: Path, *arguments: str | Path) -> dic
 
 def compute_roofline_seconds(directory: Path, plan_toml: bytes, slots: range) -> float:
     rates, queries = measure_rates(directory), parse_plan(plan_toml).queries
-    byte_seconds, value_seconds = 1 / rates.tls_bytes + 1 / rates.hashed_bytes, 2 / rates.clipped_values
+    byte_seconds, value_seconds = 2 / rates.tls_bytes + 2 / rates.hashed_bytes, 2 / rates.clipped_values
     night_seconds = sum(
         query.payload_size_bytes * byte_seconds + query.size * value_seconds for query in queries
     )
@@ -301,6 +317,8 @@ def compute_roofline_seconds(directory: Path, plan_toml: bytes, slots: range) ->
 def measure_week(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
     if arguments.rank:
         plan_toml = build_adapter_plan(arguments.rank, arguments.encoding or "int8")
+    elif arguments.tensors:
+        plan_toml = build_tensor_plan(arguments.values, arguments.tensors, arguments.encoding or "int8")
     elif arguments.values:
         plan_toml = build_wide_plan(arguments.values, arguments.encoding or "int64")
     else:
@@ -308,6 +326,9 @@ def measure_week(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, o
     directory, slots = cluster.directory / "vendor", range(1, arguments.sites + 1)  # Slot 0 is a real site.
     sums = deliver_fleet(directory, plan_toml, slots)
     (recipe_file := directory / "recipe.toml").write_text(arguments.recipe)
+    if arguments.dtype:
+        (plan_file := directory / "plan.toml").write_bytes(plan_toml)
+        time_command(cluster, arguments.program, "init", "--plan", plan_file, "--dtype", arguments.dtype)
     time.sleep(5)  # The replicas' repairs and index writes finish meanwhile.
     result = {"roofline_seconds": round(compute_roofline_seconds(cluster.directory, plan_toml, slots), 2)}
     result |= time_command(cluster, arguments.program, "merge", "--label", "week", "--recipe", recipe_file)
@@ -327,7 +348,11 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=own_program, help="another checkout's operator")
     parser.add_argument("--node-directory", type=Path, help="default: TMPDIR, which has the merge's spool")
     parser.add_argument("--recipe", default="", help="TOML with an optimizer, a weighting or an algorithm")
+    parser.add_argument("--tensors", type=int, help="with --values: one adapter of this many tensors")
+    parser.add_argument("--nights", type=int, default=0, help="the same for every site")
+    parser.add_argument("--dtype", help="run `model init` with it first")
     arguments = parser.parse_args()
+    os.environ[NIGHTS_VARIABLE] = str(arguments.nights)
     with tempfile.TemporaryDirectory(prefix="weekly-merge-", dir=arguments.node_directory) as directory:
         cluster = start_cluster(Path(directory), ClusterOptions(site_count=1, shard_count=arguments.shards))
         try:

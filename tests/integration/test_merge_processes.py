@@ -11,19 +11,20 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
 import pytest
 
-from benchmarks.weekly_merge import build_wide_plan, check_version, deliver_sites
+from benchmarks.weekly_merge import build_tensor_plan, build_wide_plan, check_version, deliver_sites
 from egressgate.aggregator import (
     list_versions,
     merge_preview,
     merge_releases,
     preview_merge,
+    reader_processes,
     release_reader,
     run_operation,
+    stripe_reader,
 )
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.errors import InputError, UnavailableError, VerificationError
@@ -32,13 +33,13 @@ from egressgate.node.event_loop import run_event_loop
 
 def test_reader_processes_give_the_same_version(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     config_file, plan_toml, slots = tmp_path / "vendor" / "operator.toml", build_wide_plan(600), range(1, 9)
-    jobs, run_process = [], release_reader._run_process
+    jobs, run_process = [], release_reader.run_process
     cluster = start_cluster(tmp_path, ClusterOptions(site_count=1, shard_count=2))
     try:
         sums = deliver_sites(config_file.parent, plan_toml, slots)
         expected, candidate = run_operation(config_file, lambda session: preview_merge(session, "week"))
         monkeypatch.setattr(release_reader, "_choose_process_count", lambda _: 2)
-        monkeypatch.setattr(release_reader, "_run_process", lambda job: jobs.append(job) or run_process(job))
+        monkeypatch.setattr(release_reader, "run_process", lambda *job: jobs.append(job) or run_process(*job))
         preview, _ = run_operation(config_file, lambda session: preview_merge(session, "week"))
         assert (preview, len(jobs)) == (expected, 2)
         run_operation(config_file, lambda session: merge_preview(session, "week", candidate))
@@ -115,11 +116,11 @@ def test_processes_start_only_if_they_save_time(
 def test_few_sites_get_processes_only_if_their_plan_is_large(
     config_file: Path, monkeypatch: pytest.MonkeyPatch, bytes_per_site: int, expected_count: int
 ) -> None:
-    jobs, run_process = [], release_reader._run_process
+    jobs, run_process = [], release_reader.run_process
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
     monkeypatch.setattr(release_reader, "PAYLOAD_BYTES_PER_SITE", bytes_per_site)
     monkeypatch.setattr(release_reader, "STRAGGLER_SECONDS", 60)
-    monkeypatch.setattr(release_reader, "_run_process", lambda job: jobs.append(job) or run_process(job))
+    monkeypatch.setattr(release_reader, "run_process", lambda *job: jobs.append(job) or run_process(*job))
     preview, _ = run_operation(config_file, lambda session: preview_merge(session, "week"))
     assert (preview.release_count, len(jobs)) == (177, expected_count)
 
@@ -135,20 +136,41 @@ def test_event_loop_does_not_format_its_result() -> None:
     assert run_event_loop(asyncio.sleep(0, Result())).format_count == 0
 
 
+def test_stripe_processes_give_the_same_version(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    config_file, slots = tmp_path / "vendor" / "operator.toml", range(12, 16)
+    plan_toml, jobs, run_process = build_tensor_plan(300_001, 7, "int8"), [], stripe_reader.run_process
+    cluster = start_cluster(tmp_path, ClusterOptions(site_count=1, shard_count=2))
+    try:
+        sums = deliver_sites(config_file.parent, plan_toml, slots)
+        _, candidate = run_operation(config_file, lambda session: preview_merge(session, "week"))
+        monkeypatch.setattr(stripe_reader, "_choose_process_count", lambda *_: 2)
+        monkeypatch.setattr(stripe_reader, "run_process", lambda *job: jobs.append(job) or run_process(*job))
+        run_operation(config_file, lambda session: merge_preview(session, "week", candidate))
+        assert len(jobs) == 2
+        monkeypatch.undo()
+        check_version(config_file, plan_toml, sums, slots)
+    finally:
+        cluster.stop_nodes()
+
+
 def test_error_from_a_reader_process_keeps_its_check() -> None:
     output = io.BytesIO()
-    release_reader._ResultPickler(output).dump([VerificationError("usage-root", "the leaves differ")])
+    reader_processes._ResultPickler(output).dump([VerificationError("usage-root", "the leaves differ")])
     (error,) = pickle.loads(output.getvalue())
     assert (type(error), error.check, error.detail) == (VerificationError, "usage-root", "the leaves differ")
 
 
+async def return_large_value(*_: object) -> bytes:
+    return bytes(2**22)
+
+
 def test_unbuffered_reader_process_keeps_the_rest_of_an_interrupted_write() -> None:
     program = (
-        "import asyncio; from egressgate.aggregator import release_reader;"
-        "release_reader._run_job = lambda *_: asyncio.sleep(0, bytes(2**22)); release_reader.serve_job()"
+        "import asyncio, contextlib; from egressgate.aggregator import reader_processes as module;"
+        "module.open_session = lambda *_: contextlib.nullcontext(0); module.serve_job()"
     )
     with tempfile.TemporaryFile() as job_file:
-        pickle.dump(SimpleNamespace(file_descriptor=job_file.fileno()), job_file)
+        pickle.dump((None, None, return_large_value, None, None), job_file)
         job_file.seek(0)
         with subprocess.Popen(
             [sys.executable, "-u", "-c", program],

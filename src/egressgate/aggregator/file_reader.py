@@ -1,14 +1,19 @@
-"""Copies the payload files of verified releases from a shard into the spool of a merge."""
+"""Reads the payload files of verified releases from a shard, and spools those that are not streamed."""
 
 import asyncio
 import io
 from collections import deque
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import asdict
 
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.api.vendor import MAX_SITE_CHUNK_COUNT, READ_SITE_CHUNKS, SiteChunksRequest
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
-from egressgate.ledger.payload_file import ChunkList, PayloadFile
+from egressgate.ledger.payload_file import PayloadFile, count_chunks
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.lineage.algorithms import is_wide_update
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import ReleaseStore
@@ -23,6 +28,13 @@ from egressgate.transport.transfer_window import TransferWindow
 MAX_CONCURRENT_FILE_COUNT = 4  # For each shard and process.
 
 
+class ReleaseFile(NamedTuple):
+    origin: str
+    generation: int
+    log_index: int
+    file: PayloadFile
+
+
 def limit_downloads(
     reads: Iterable[SiteRead],
     recipe: Recipe | None,
@@ -34,6 +46,7 @@ def limit_downloads(
     staleness = compute_staleness(manifests, parent_version, recipe.algorithm) if recipe else None
     for read in reads:
         read.downloads_files = recipe is not None and read.enrolment.site not in excluded_sites
+        read.streams_wide_updates = recipe is not None and recipe.rules.streams_wide_updates
         read.staleness, read.max_staleness = staleness, recipe.max_staleness if recipe else 0
 
 
@@ -52,7 +65,7 @@ class FileReader:
 
     async def read_files(self, sites: Iterable[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
         """Add each release that has a file to the store, or set the `error` of its read."""
-        queue: deque[tuple[SiteRead, DecodedRelease, ChunkList]] = deque()
+        queue: deque[tuple[SiteRead, DecodedRelease, PayloadFile]] = deque()
         for read, verifier, releases in sites:
             if read.error is not None or not read.includes_files or not verifier.file_releases:
                 continue
@@ -62,10 +75,15 @@ class FileReader:
                 read.error = error
                 continue
             for release, chunks in verifier.file_releases:
-                if (release.generation, release.index) in positions:
-                    queue.append((read, release, chunks))
-                else:
-                    self._store.add_file_release(release, chunks.size_bytes, None)
+                position, digest = (release.generation, release.index), release.payload_sha256 or ""
+                if position in positions:
+                    file = PayloadFile(**asdict(chunks), sha256=digest)
+                    query = self._plans[release.plan_sha256].get_query(release.query)
+                    if not (read.streams_wide_updates and is_wide_update(query)):
+                        queue.append((read, release, file))
+                        continue
+                    releases.streamed_files[position] = file
+                self._store.add_file_release(release, chunks.size_bytes, None)
 
         async def download_files() -> None:
             while queue:
@@ -97,58 +115,65 @@ class FileReader:
             positions.update(definition.rows[is_usable][["generation", "index"]].tolist())
         return positions - site.lost_positions
 
-    async def _download_file(self, read: SiteRead, release: DecodedRelease, chunks: ChunkList) -> None:
+    async def _download_file(self, read: SiteRead, release: DecodedRelease, file: PayloadFile) -> None:
         window = await self._idle_windows.get()
+        source = ReleaseFile(read.enrolment.origin, release.generation, release.index, file)
         try:
             if read.error is None:
-                origin, spool = read.enrolment.origin, self._store.spool
                 address = await download_release_file(
-                    self._group, origin, release, chunks, spool, self._timeout_seconds, window
+                    self._group, source, self._store.spool, self._timeout_seconds, window
                 )
-                self._store.add_file_release(release, chunks.size_bytes, address)
-        except VerificationError as error:
-            read.error = error
-        except NotFoundError as error:
-            read.missing_file_positions.add((release.generation, release.index))
-            read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
+                self._store.add_file_release(release, file.size_bytes, address)
+        except (VerificationError, NotFoundError) as error:
+            record_failure(read, source, error)
         finally:
             self._idle_windows.put_nowait(window)
 
 
-async def download_release_file(
-    group: ShardClient,
-    origin: str,
-    release: DecodedRelease,
-    chunk_list: ChunkList,
-    spool: Spool,
-    timeout_seconds: float,
-    window: TransferWindow | None = None,
-) -> int:
-    """Return the payload's address, or raise `NotFoundError` if no replica has it.
+def record_failure(read: SiteRead, source: ReleaseFile, error: VerificationError | NotFoundError) -> None:
+    read.error = error
+    if isinstance(error, NotFoundError):
+        read.missing_file_positions.add((source.generation, source.log_index))
+        read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
 
-    The chunk digests determine its bytes, so the whole digest is not checked.
+
+async def download_release_file(
+    group: ShardClient, source: ReleaseFile, spool: Spool, timeout_seconds: float, window: TransferWindow
+) -> int:
+    """Return the payload's address in `spool`."""
+    address, offsets = spool.reserve_bytes(source.file.size_bytes), range(source.file.size_bytes)
+
+    def write_bytes(offset: int, data: memoryview) -> None:
+        spool.write_bytes(address + offset, data)
+
+    await copy_bytes(group, source, offsets, write_bytes, timeout_seconds, window)
+    return address
+
+
+async def copy_bytes(
+    group: ShardClient,
+    source: ReleaseFile,
+    offsets: range,
+    write_bytes: Callable[[int, memoryview], None],
+    timeout_seconds: float,
+    window: TransferWindow,
+) -> None:
+    """Pass the bytes at `offsets` to `write_bytes`, in any order, with their distance from the first.
+
+    The chunk digests determine them, so the whole digest is not checked. Raise `NotFoundError` if no replica
+    has the file.
     """
-    file = PayloadFile(
-        size_bytes=chunk_list.size_bytes,
-        chunk_digests=chunk_list.chunk_digests,
-        sha256=release.payload_sha256 or "",
-    )
-    address = spool.reserve_bytes(file.size_bytes)
+    origin, generation, index, file = source
 
     async def copy_range(chunks: range) -> None:
         request = SiteChunksRequest(
-            origin=origin,
-            generation=release.generation,
-            index=release.index,
-            start=chunks.start,
-            end=chunks.stop,
+            origin=origin, generation=generation, index=index, start=chunks.start, end=chunks.stop
         )
         if not (data := (await group.call(READ_SITE_CHUNKS, request, timeout_seconds)).data):
-            raise NotFoundError(
-                f"its mirror lacks the payload of entry {release.index} of generation {release.generation}"
-            )
+            raise NotFoundError(f"its mirror lacks the payload of entry {index} of generation {generation}")
         file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
-        spool.write_bytes(address + file.locate_chunks(chunks).start, data)
+        offset = file.locate_chunks(chunks).start - offsets.start
+        write_bytes(max(offset, 0), memoryview(data)[max(-offset, 0) : len(offsets) - offset])
 
-    await download_chunks(file, copy_range, timeout_seconds, fails_fast=True, window=window)
-    return address
+    missing = range(offsets.start // CHUNK_SIZE_BYTES, count_chunks(offsets.stop))
+    await download_chunks(file, copy_range, timeout_seconds, missing, fails_fast=True, window=window)

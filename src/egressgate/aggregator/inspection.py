@@ -3,7 +3,8 @@
 import contextlib
 import dataclasses
 import datetime
-from collections.abc import AsyncIterator, Callable
+import functools
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from msgspec.structs import asdict, replace
 
@@ -25,14 +26,16 @@ from egressgate.aggregator.results import (
     summarize_version,
 )
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
 from egressgate.aggregator.version_attempt import count_exclusions, fetch_parent_files
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.release_table import Definitions, ReleaseStore, sort_definitions
+from egressgate.lineage.release_table import Definition, Definitions, ReleaseStore, sort_definitions
 from egressgate.lineage.releases import DeferralAllowance
 from egressgate.lineage.statistics import Statistic
+from egressgate.lineage.stripes import RunScan, Scan, ScanResult
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_file import split_version
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
@@ -105,7 +108,7 @@ async def describe_version(
 
 async def recompute_version(session: Session, version: int | None = None) -> Recomputation:
     """Rebuild `version`, or the newest, from the shards. Raises `VerificationError` if any bit differs."""
-    async with open_recomputation(session, version) as (recomputation, _):
+    async with open_recomputation(session, version) as (recomputation, *_):
         return recomputation
 
 
@@ -116,8 +119,8 @@ async def open_recomputation(
     locations: SiteLocations | None = None,
     *,
     allows_erased: bool = False,
-) -> AsyncIterator[tuple[Recomputation, Definitions]]:
-    """Also yield the releases that the version used, whose values can be read until the block ends.
+) -> AsyncIterator[tuple[Recomputation, Definitions, RunScan]]:
+    """Also yield the releases that the version used, and their reader. Both last until the block ends.
 
     If some are erased, raise `NotFoundError`, or with `allows_erased` yield the others.
     """
@@ -131,7 +134,7 @@ async def _rebuild_version(
     store: ReleaseStore,
     locations: SiteLocations | None,
     allows_erased: bool,
-) -> tuple[Recomputation, Definitions]:
+) -> tuple[Recomputation, Definitions, RunScan]:
     async with session.limit_duration("recomputing the version"):
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
@@ -144,11 +147,12 @@ async def _rebuild_version(
         source = await _read_listed_ranges(
             session, history, logged, payload, previous, store, locations, recipe
         )
+        scan_version = functools.partial(_scan_version, session, payload, source)
         if erased_inputs := _list_erased_inputs(logged, payload, source):
             if not allows_erased:
                 refuse_erased_inputs(erased_inputs)
             result = Recomputation(summarize_version(logged), len(payload.sites), [], tuple(erased_inputs))
-            return result, _select_remaining(payload, source)
+            return result, _select_remaining(payload, source), scan_version
         # Retention depends on the merge's date, so only the version can say whose had ended.
         erased = _select_exclusions(payload, lambda reason: reason == "erased")
         sites = {
@@ -177,7 +181,7 @@ async def _rebuild_version(
     )
     if recipe is not None:
         staleness = compute_staleness(history.manifests, manifest.parent_version, recipe.algorithm)
-        output = build_merge(header, source, parent, staleness, count_exclusions(payload))
+        output = await build_merge(header, source, parent, staleness, scan_version, count_exclusions(payload))
         rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
         rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), files)
@@ -191,7 +195,7 @@ async def _rebuild_version(
         raise VerificationError(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
-    return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions
+    return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions, scan_version
 
 
 def _select_exclusions(
@@ -284,16 +288,31 @@ async def _read_listed_ranges(
             read.allowance = DeferralAllowance(len(history.versions), stale[read.slot])
     limit_downloads(reads, recipe, payload.excluded_sites, history.manifests, logged.manifest.parent_version)
     completed, plans = await read_releases(session, reads, store)
-    for read in completed.values():
+    await _raise_read_error(session, payload, completed.values())
+    sites = {slot: read.releases for slot, read in completed.items() if read.releases}
+    allowances = {read.slot: read.allowance for read in reads}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances, enrolments)
+
+
+async def _raise_read_error(session: Session, payload: FleetUsage, reads: Iterable[SiteRead]) -> None:
+    for read in reads:
         if isinstance(read.error, VerificationError):
             raise VerificationError(read.error.check, f"{read.enrolment.site}: {read.error.detail}")
         if read.error is not None:
             await _check_lost_entries(session, read)
             await check_lost_payloads(session, payload, read)
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
-    sites = {slot: read.releases for slot, read in completed.items() if read.releases}
-    allowances = {read.slot: read.allowance for read in reads}
-    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances)
+
+
+async def _scan_version(
+    session: Session, payload: FleetUsage, source: MergeInput, definition: Definition, scan: Scan
+) -> ScanResult:
+    async with session.limit_duration("recomputing the version"):
+        try:
+            return await run_scan(session, source, definition, scan)
+        except PayloadReadError as error:
+            await _raise_read_error(session, payload, error.reads)
+            raise
 
 
 async def _check_lost_entries(session: Session, read: SiteRead) -> None:

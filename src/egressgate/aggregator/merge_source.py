@@ -278,7 +278,8 @@ async def _build_input(
     sites = {slot: read.releases for slot, read in reads.items() if read.releases}
     await drop_excluded_updates(session.model_log_client, attempt.history.versions, sites)
     allowances = {slot: read.allowance for slot, read in reads.items()}
-    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances)
+    enrolments = {slot: read.enrolment for slot, read in reads.items()}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites), allowances, enrolments)
 
 
 def _raise_first_error(reads: Iterable[SiteRead]) -> None:

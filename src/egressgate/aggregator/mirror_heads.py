@@ -41,6 +41,7 @@ class SiteRead:
     # If it is false, `heads` may pass the receipts, and releases with files get no row.
     includes_files: bool = True
     downloads_files: bool = True  # Otherwise their rows have no payload, and `heads` may pass the receipts.
+    streams_wide_updates: bool = False  # Then their files go to `SiteReleases.streamed_files`.
     # If `staleness` is set, no stale update is downloaded. These are the arguments of `find_stale_rows`.
     staleness: Mapping[int, int] | None = None
     max_staleness: int = 0

@@ -52,6 +52,7 @@ from egressgate.lineage.version_payload import (
 )
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
 from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.progress import report_progress
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
 MAX_USAGE_BYTES = 60 * 2**20
@@ -225,7 +226,10 @@ class ModelLogClient:
             )
             data = (await self._group.call(vendor.READ_VERSION_CHUNKS, request, self._timeout_seconds)).data
             file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
-            content[file.locate_chunks(chunks)] = data
+            content[offsets := file.locate_chunks(chunks)] = data
+            report_progress(
+                f"Reading a file of version {version.entry.version}", offsets.stop, file.size_bytes
+            )
 
         await download_chunks(file, copy_range, self._timeout_seconds)
 
@@ -297,6 +301,9 @@ class ModelLogClient:
         async def send_range(chunks: range) -> list[int]:
             request = vendor.VersionChunks(
                 file=file, start=chunks.start, data=bytes(data[file.locate_chunks(chunks)])
+            )
+            report_progress(
+                "Uploading a file of the version", file.locate_chunks(chunks).stop, file.size_bytes
             )
             return (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
 

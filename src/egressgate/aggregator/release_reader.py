@@ -1,37 +1,27 @@
-"""Reads the releases of one operation into temporary files. Several processes share a large fleet.
-
-Such a process runs `serve_job`. It reads one `_Job` from its standard input, does what `read_mirrors` would
-do in its parent, and writes one `_Result`. See journal/merge-streaming.md. Pickle crosses only those two
-private pipes: it is never stored, and bytes from the network are only ever values inside it.
-"""
+"""Reads the releases of one operation. Several processes share a large fleet."""
 
 import asyncio
 import contextlib
 import errno
 import os
-import pickle
-import sys
 import tempfile
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from typing import IO, Any
 
 from egressgate.aggregator.approved_plans import fetch_shard_plans
-from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
-from egressgate.aggregator.session import Session, open_session
-from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.aggregator.reader_processes import count_usable_cores, gather_results, run_process
+from egressgate.aggregator.session import Session
+from egressgate.errors import EgressGateError, InputError
+from egressgate.lineage.algorithms import is_wide_update
 from egressgate.lineage.release_table import ReleaseStore, RowGroups
 from egressgate.lineage.spool import Spool
-from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import Plan
-from egressgate.transport.error_body import decode_error, encode_error
 from egressgate.transport.timing import STRAGGLER_SECONDS
 
 MAX_MEMORY_SPOOL_BYTES = 32 * 2**20  # A smaller spool needs no file.
-MAX_PROCESS_COUNT = 8
 MIN_SITES_PER_PROCESS = 50
 PROCESS_START_SITE_COUNT = 200  # A process takes as long to start as this many sites take to read.
 PAYLOAD_BYTES_PER_SITE = 2**19  # These take as long to read as a week of one site's entries.
@@ -40,12 +30,9 @@ _SAMPLED_SITE_COUNT = 8
 
 @dataclass(frozen=True, slots=True)
 class _Job:
-    config: OperatorConfig
-    timeout_seconds: float
     reads: Sequence[SiteRead]
     history: History | None
     file_index: int
-    file_descriptor: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,19 +62,14 @@ async def read_releases(
         return {read.slot: read for read in reads}, plans
     # A process then talks to few shards, which bounds its connections and its pages in flight.
     ordered = sorted(reads, key=lambda read: read.enrolment.mirror.shard if read.enrolment.mirror else "")
-    history, tasks = history and replace(history, versions=[]), []
-    try:
-        for index in range(process_count):
-            part = ordered[index * len(reads) // process_count : (index + 1) * len(reads) // process_count]
-            file_index = len(store.spool.files)
-            file = store.spool.files[file_index] = tempfile.TemporaryFile()  # noqa: SIM115
-            job = _Job(session.config, session.timeout_seconds, part, history, file_index, file.fileno())
-            tasks.append(asyncio.create_task(_run_process(job)))
-        results = await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+    history, jobs = history and replace(history, versions=[]), []
+    for index in range(process_count):
+        part = ordered[index * len(reads) // process_count : (index + 1) * len(reads) // process_count]
+        jobs.append(_Job(part, history, file_index := len(store.spool.files)))
+        store.spool.files[file_index] = tempfile.TemporaryFile()  # noqa: SIM115
+    results = await gather_results(
+        run_process(session, _run_job, job, store.spool.files[job.file_index].fileno()) for job in jobs
+    )
     for result in results:
         for key, parts in result.row_groups.items():
             store.row_groups[key] += parts
@@ -108,70 +90,28 @@ async def _estimate_payload_bytes(session: Session, reads: Sequence[SiteRead]) -
     except (EgressGateError, TimeoutError):
         return 0
     sizes_bytes = (
-        sum(query.payload_size_bytes * (1 if query.cadence == "week" else 7) for query in plan.queries)
+        sum(
+            query.payload_size_bytes * (1 if query.cadence == "week" else 7)
+            for query in plan.queries
+            if not (reads[0].streams_wide_updates and is_wide_update(query))
+        )
         for plan in plans
     )
     return len(enrolments) * max(sizes_bytes, default=0)
 
 
 def _choose_process_count(site_count: int) -> int:
-    count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)), site_count // MIN_SITES_PER_PROCESS)
+    count = min(count_usable_cores(), site_count // MIN_SITES_PER_PROCESS)
     return count if count and site_count / count + PROCESS_START_SITE_COUNT <= site_count else 1
 
 
-async def _run_process(job: _Job) -> _Result:
-    # `multiprocessing` would run the caller's main module again. -P keeps the working directory off the path.
-    pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-c", f"from {__name__} import serve_job; serve_job()"),
-        stdin=pipe,
-        stdout=pipe,
-        pass_fds=[job.file_descriptor],
-        # On import, OpenBLAS starts a spinning thread for each core: 2 s of CPU on 32. A reader needs none.
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-    )
-    try:
-        output, _ = await process.communicate(pickle.dumps(job))
-    finally:
-        if process.returncode is None:
-            process.kill()
-            await process.wait()
-    if process.returncode != 0:
-        raise UnavailableError(
-            f"a process that read the mirrors ended with status {process.returncode}; a retry is safe"
-        )
-    result: _Result | EgressGateError = pickle.loads(output)
-    if isinstance(result, EgressGateError):
-        raise result
-    return result
-
-
-def serve_job() -> None:
-    job: _Job = pickle.load(sys.stdin.buffer)
-    result: _Result | EgressGateError
-    try:
-        with _explain_storage_errors(), os.fdopen(job.file_descriptor, "r+b") as file:
-            result = run_event_loop(_run_job(job, file))
-    except EgressGateError as error:
-        result = error
-    with os.fdopen(sys.stdout.fileno(), "wb", closefd=False) as output:  # sys.stdout may be unbuffered.
-        _ResultPickler(output, pickle.HIGHEST_PROTOCOL).dump(result)
-
-
-async def _run_job(job: _Job, file: IO[bytes]) -> _Result:
-    store = ReleaseStore(Spool(file, job.file_index))
-    async with open_session(job.config, job.timeout_seconds) as session:
+async def _run_job(session: Session, job: _Job, file_descriptor: int) -> _Result:
+    """Do in a reader process what `read_mirrors` would do in its parent."""
+    with _explain_storage_errors(), os.fdopen(file_descriptor, "r+b") as file:
+        store = ReleaseStore(Spool(file, job.file_index))
         plans = await read_mirrors(session, job.reads, store, job.history, ranking_seed=job.file_index)
     store.compact_rows()
     return _Result(list(job.reads), plans, store.row_groups)
-
-
-class _ResultPickler(pickle.Pickler):
-    def reducer_override(self, value: object) -> Any:
-        """The default would call an error's constructor with its message."""
-        return (
-            (decode_error, (encode_error(value),)) if isinstance(value, EgressGateError) else NotImplemented
-        )
 
 
 @contextlib.contextmanager

@@ -13,6 +13,7 @@ from egressgate.errors import InputError
 from egressgate.lineage.ratios import PooledRatio, compute_pooled_ratio, find_named_digests, pair_releases
 from egressgate.lineage.release_table import Definitions
 from egressgate.lineage.statistics import DistinctStatistic, PooledStatistic
+from egressgate.lineage.stripes import RunScan
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,12 +64,12 @@ async def export_statistics(
     # A name stands for its definition, whatever another site or another version calls that.
     named_digests: dict[str, set[str]] = {name: set() for names in ratios for name in names}
 
-    def add_pairs(definitions: Definitions, version: int) -> None:
+    async def add_pairs(definitions: Definitions, version: int, run_scan: RunScan) -> None:
         for names in dict.fromkeys(ratios):
             for numerator, denominator in pair_releases(definitions, *map(named_digests.__getitem__, names)):
                 totals = pairs[names, numerator.digest, denominator.digest, numerator.query.cadence]
-                totals[0].add_releases(numerator, version)
-                totals[1].add_releases(denominator, version)
+                await totals[0].add_releases(numerator, version, run_scan)
+                await totals[1].add_releases(denominator, version, run_scan)
 
     locations = await locate_sites(session)  # Once, because it waits for each unreachable shard.
     versions, release_count = range(first_version, last.version + 1), 0
@@ -78,24 +79,24 @@ async def export_statistics(
         open_recomputation, session, locations=locations, allows_erased=allow_partial
     )
     for version in versions:
-        async with open_version(version) as (result, definitions):
+        async with open_version(version) as (result, definitions, run_scan):
             release_count += sum(len(definition.rows) for definition in definitions.values())
             erased_inputs += result.erased_inputs
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
                     for part in definition.split_by_cadence():
-                        statistics[digest, part.query.cadence].add_releases(part, version)
+                        await statistics[digest, part.query.cadence].add_releases(part, version, run_scan)
             for name, digests in named_digests.items():
                 new_digests = find_named_digests(definitions, name) - digests
                 has_later_name |= not new_digests.isdisjoint(earlier_digests)
                 digests.update(new_digests)
             earlier_digests.update(definitions)
-            add_pairs(definitions, version)
+            await add_pairs(definitions, version, run_scan)
     if has_later_name:  # The pairs lack the releases from before a query got its name.
         pairs.clear()
         for version in versions:
-            async with open_version(version) as (_, definitions):
-                add_pairs(definitions, version)
+            async with open_version(version) as (_, definitions, run_scan):
+                await add_pairs(definitions, version, run_scan)
     if missing := set(ratios) - {key[0] for key in pairs}:
         names = min(missing)
         if named_digests[names[0]] & named_digests[names[1]]:

@@ -1,5 +1,6 @@
 """The operations that add a model version, and the dry run of a merge."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
@@ -19,6 +20,7 @@ from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.removed_sites import select_removed_sites, send_removals
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
 from egressgate.aggregator.version_attempt import (
     BuiltVersion,
     VersionAttempt,
@@ -35,7 +37,7 @@ from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_removal import map_removals
 from egressgate.lineage.algorithms import (
     ALGORITHMS,
-    FORMER_MERGE_ALGORITHM,
+    FORMER_MERGE_ALGORITHMS,
     MERGE_ALGORITHM,
     PUBLISH_ALGORITHM,
 )
@@ -113,7 +115,7 @@ async def merge_releases(
         # The first call may have preceded an upgrade, and so have had another default algorithm.
         if report is not None:
             requested = report.requested_recipe
-            if requested.algorithm == FORMER_MERGE_ALGORITHM:
+            if requested.algorithm in FORMER_MERGE_ALGORITHMS:
                 requested = replace(requested, algorithm=MERGE_ALGORITHM)
             return recipe.manifest_recipe in (manifest.recipe, requested)
         recorded = manifest.recipe.algorithm
@@ -207,9 +209,11 @@ async def merge_preview(
             )
         with open_release_store() as store:
             source, later_reads = await read_pinned_releases(session, attempt, store, pin, max_input_bytes)
-            output = await _compute_merge(
-                session, attempt, label, validate_recipe(pin.recipe), pin.excluded_sites, source
-            )
+            recipe = validate_recipe(pin.recipe)
+            try:
+                output = await _compute_merge(session, attempt, label, recipe, pin.excluded_sites, source)
+            except PayloadReadError as error:
+                raise error.reads[0].error or error from None
         refuse_later_withdrawals(output.definitions, later_reads)
         used_sites = (usage for usage in output.payload.sites if usage.release_count)
         if removed_sites := select_removed_sites(session.model_log_client.history_chain, used_sites):
@@ -347,9 +351,9 @@ async def _compute_bounded_merge(
     excluded_sites: tuple[str, ...],
     source: MergeInput,
 ) -> MergeOutput:
-    """Defer the sites that do not fit the model or the version's record, and record them in `attempt`.
+    """Defer each site whose streamed file cannot be read, or that does not fit the model or the record.
 
-    Every read has ended, so only this function knows the final deferrals.
+    Only this function knows the final deferrals, which it adds to `attempt`.
     """
     releasing_sites = (attempt.enrolments[slot] for slot, site in source.sites.items() if site.release_count)
     removed_sites = select_removed_sites(session.model_log_client.history_chain, releasing_sites)
@@ -360,6 +364,15 @@ async def _compute_bounded_merge(
         recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)
         try:
             output = await _compute_merge(session, attempt, label, recorded_recipe, recorded_sites, source)
+        except PayloadReadError as error:
+            attempt.deferrals.update((read.enrolment.site, read.error or error) for read in error.reads)
+            attempt.unchecked_sites[:] = [
+                site
+                for site in attempt.unchecked_sites
+                if site not in {read.enrolment.site for read in error.reads}
+            ]
+            source = source.omit_sites({read.slot for read in error.reads})
+            continue
         except ModelFullError as error:
             slots, reason = error.slots, str(error)
             source = source.omit_sites(slots)
@@ -390,9 +403,11 @@ async def _compute_merge(
         attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe, excluded_sites
     )
     staleness = compute_staleness(attempt.history.manifests, parent_version, recipe.algorithm)
-    async with session.limit_duration("reading the parent version"):
+    async with session.limit_duration("computing the version"):
         parent = await fetch_parent_files(session, attempt.history, parent_version)
-    return build_merge(header, source, parent, staleness)
+        return await build_merge(
+            header, source, parent, staleness, functools.partial(run_scan, session, source)
+        )
 
 
 def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:

@@ -8,7 +8,7 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, TextIO
@@ -18,6 +18,7 @@ import typer
 from typer.core import TyperCommand
 from typer.models import TyperPath
 
+from egressgate.lineage.lazy_list import LazyList
 from egressgate.transport.redaction import URL_PREFIX
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -137,9 +138,9 @@ def discard_output(stream: TextIO) -> None:
     os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
 
 
-def _print_line(text: str, stream: TextIO) -> None:
+def _print_line(text: str, stream: TextIO, end: str = "\n") -> None:
     try:
-        print(text, file=stream, flush=True)
+        print(text, end=end, file=stream, flush=True)
     except OSError as error:
         discard_output(stream)
         if stream is sys.stdout:
@@ -149,16 +150,34 @@ def _print_line(text: str, stream: TextIO) -> None:
 
 def print_json(result: object) -> None:
     """Print a struct, dataclass or dictionary as one line of ASCII JSON. Paths become strings."""
+    lazy_lists: list[LazyList[object]] = []
+    placeholder = os.urandom(16).hex()  # No text of a user equals it.
+
+    def convert_value(value: object) -> str:
+        if not isinstance(value, LazyList):
+            return str(value)
+        lazy_lists.append(value)
+        return placeholder
+
+    texts = _format_json(result, convert_value).split(f'"{placeholder}"')
+    output_state.has_json_result = True  # No error object may follow a write that a signal interrupts.
+    # `_format_json` may encode twice, and then lists some of them twice.
+    for text, items in zip(texts, lazy_lists[len(lazy_lists) + 1 - len(texts) :], strict=False):
+        for index, part in enumerate(items.iterate_parts()):
+            _print_line((", " if index else f"{text}[") + _format_json(part, str)[1:-1], sys.stdout, end="")
+        _print_line("]", sys.stdout, end="")
+    _print_line(texts[-1], sys.stdout)
+
+
+def _format_json(result: object, convert_value: Callable[[object], str]) -> str:
     try:
-        encoded = msgspec.json.encode(result, enc_hook=str)
+        encoded = msgspec.json.encode(result, enc_hook=convert_value)
     except UnicodeEncodeError:  # Undecodable bytes in a path become lone surrogates, which JSON cannot hold.
-        text = json.dumps(msgspec.to_builtins(result, enc_hook=str), ensure_ascii=False)
+        text = json.dumps(msgspec.to_builtins(result, enc_hook=convert_value), ensure_ascii=False)
         encoded = msgspec.json.encode(json.loads(text.encode(errors="replace")))
     # msgspec has no ASCII mode, and would print a terminal's 8-bit control characters unescaped.
     text = msgspec.json.format(encoded, indent=0).decode()
-    text = re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text)
-    output_state.has_json_result = True  # No error object may follow a write that a signal interrupts.
-    _print_line(text, sys.stdout)
+    return re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text)
 
 
 def print_result(result: object, text: str, is_json: bool) -> None:

@@ -20,6 +20,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.model_pull import pull_model
 from egressgate.cli.model_recovery import recover_model
+from egressgate.cli.progress import display_progress
 from egressgate.errors import InputError
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -109,6 +110,7 @@ def show_model(
 
 
 @app.command("verify", epilog=format_example("egressgate model verify 7 --config operator.toml"))
+@display_progress()
 def verify_model(
     config: ConfigOption,
     version: VersionArgument = None,

@@ -20,6 +20,7 @@ from egressgate.cli.common import (
 from egressgate.cli.fleet import warn_unchecked_sites
 from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.cli.model_recovery import migrate_model_log
+from egressgate.cli.progress import display_progress
 from egressgate.errors import InputError
 from egressgate.limits import MAX_MODEL_BYTES
 from egressgate.lineage.model_metadata import METADATA_KEY, WeightType
@@ -36,6 +37,7 @@ LabelOption = Annotated[
 ]
 
 
+@display_progress()
 def merge_model(
     label: LabelOption,
     config: ConfigOption,
@@ -111,6 +113,7 @@ def merge_model(
     migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
+@display_progress()
 def init_model(
     plan_file: Annotated[
         Path, typer.Option("--plan", metavar="FILE", help="Names the tensors that merges update.")
@@ -147,6 +150,7 @@ def init_model(
     migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
+@display_progress()
 def publish_weights(
     parent_version: Annotated[
         int, typer.Option("--parent", metavar="N", help="The newest version, from which the weights derive.")
@@ -185,6 +189,7 @@ def publish_weights(
     migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
+@display_progress()
 def revert_to_version(
     version: Annotated[int, typer.Argument(metavar="VERSION", help="The version whose model is restored.")],
     label: LabelOption,

@@ -15,6 +15,7 @@ from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration, open_limited_auditor
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
 from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
+from egressgate.cli.progress import display_progress
 from egressgate.lineage.manifest import Manifest, find_reverting_version
 from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import Plan
@@ -27,6 +28,7 @@ class AuditorOrOperatorConfig(msgspec.Struct):
     registry_directory: str | None = None  # Only operator.toml has it.
 
 
+@display_progress()
 def pull_model(
     config: ConfigOption,
     output_file: Annotated[

@@ -1,9 +1,10 @@
 """`egressgate stats`. The modules that need NumPy are imported on use."""
 
+import codecs
 import csv
 import dataclasses
 import decimal
-import io
+import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -12,7 +13,6 @@ import typer
 
 from egressgate.aggregator.session import run_operation
 from egressgate.audit.reports.csv_report import escape_cell
-from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -22,7 +22,9 @@ from egressgate.cli.common import (
     format_table,
     print_result,
 )
+from egressgate.cli.progress import display_progress
 from egressgate.errors import InputError
+from egressgate.storage.files import open_output_file
 
 if TYPE_CHECKING:
     from egressgate.aggregator.statistics_export import StatisticsExport
@@ -56,6 +58,7 @@ TOTAL_DIGIT_COUNT = 6
 RATIO_DIGIT_COUNT = 4
 
 DIGEST_DIGIT_COUNT = 8
+MAX_TABLE_VALUE_COUNT = 65_536
 
 app = create_app("Export the statistics that model versions merged.")
 
@@ -67,6 +70,7 @@ app = create_app("Export the statistics that model versions merged.")
         "egressgate stats export --from 2 --to 14 --ratio accepted-by-clause/tasks --config operator.toml",
     ),
 )
+@display_progress()
 def show_statistics(
     config: ConfigOption,
     last_version: Annotated[
@@ -119,18 +123,21 @@ def show_statistics(
         timeout_seconds,
     )
     if csv_file is not None:
-        output = io.StringIO()
-        erased_count = sum(each.release_count for each in result.erased_inputs)
-        partial_cells = {"erased_release_count": erased_count} if erased_count else {}
-        writer = csv.DictWriter(output, (*CSV_HEADER, *partial_cells))
-        writer.writeheader()
-        writer.writerows(
-            {name: escape_cell(cell) for name, cell in (row | partial_cells).items()}
-            for row in _list_csv_rows(result, is_by_base_version)
-        )
-        write_output_file(csv_file, output.getvalue().encode())
+        with open_output_file(csv_file, keeps_permissions=True) as file:
+            _write_csv(codecs.getwriter("utf-8")(file), result, is_by_base_version)
     fields = {field.name: getattr(result, field.name) for field in dataclasses.fields(result)}
     print_result({**fields, "confidence_level": CONFIDENCE_LEVEL}, _format_export(result), is_json)
+
+
+def _write_csv(output: codecs.StreamWriter, result: "StatisticsExport", is_by_base_version: bool) -> None:
+    erased_count = sum(each.release_count for each in result.erased_inputs)
+    partial_cells = {"erased_release_count": erased_count} if erased_count else {}
+    writer = csv.DictWriter(output, (*CSV_HEADER, *partial_cells))
+    writer.writeheader()
+    writer.writerows(
+        {name: escape_cell(cell) for name, cell in (row | partial_cells).items()}
+        for row in _list_csv_rows(result, is_by_base_version)
+    )
 
 
 def _parse_ratio(text: str) -> tuple[str, str]:
@@ -257,8 +264,12 @@ def _format_export(result: "StatisticsExport") -> str:
                 base_version,
             )
             for ratio, base_version in _list_ratios(result, is_by_base_version=True)
-            for label, value, interval in zip(ratio.labels, ratio.values, ratio.intervals, strict=True)
+            for label, value, interval in itertools.islice(
+                zip(ratio.labels, ratio.values, ratio.intervals, strict=True), MAX_TABLE_VALUE_COUNT
+            )
         ]
+        if any(len(ratio.labels) > MAX_TABLE_VALUE_COUNT for ratio in result.ratios):
+            parts.append(f"A ratio shows its first {MAX_TABLE_VALUE_COUNT:,} values; --csv has all.")
         parts.append(format_table(("RATIO", "LABEL", "VALUE", "95% INTERVAL", "SITES", "BASE VERSION"), rows))
     return "\n\n".join(
         [*parts, "Values are sums of clipped contributions. Intervals cover the noise, not the clipping."]

@@ -3,6 +3,9 @@
 from typing import Literal, NamedTuple
 
 from egressgate.errors import UpgradeNeededError
+from egressgate.privacy.plan import Query
+
+MAX_NARROW_VALUE_COUNT = 65_536
 
 # How sites are weighted and clipped: see `estimator` for the first, and `pooling` for the others.
 Estimator = Literal["variance", "combined-pooling", "separate-pooling"]
@@ -16,12 +19,22 @@ class Algorithm(NamedTuple):
     reserves_offset_growth: bool = True  # When it decides whether a new tensor fits the model.
     matches_overlaps: bool = True  # A weekly release repeats each of its days, and not only its Sunday.
     excuses_deferrals: bool = True  # A merge that deferred a site does not count toward its staleness.
+    streams_wide_updates: bool = True  # See `wide_updates`. The statistics' digest omits their values.
+    chooses_weight_type: bool = True  # By the size, if the parent is the empty model.
     has_plain_divisor_floor: bool = False
     counts_published_versions: bool = False  # Toward `max_staleness`.
     replacement_for_repeats: int | None = None  # The algorithm that a merge with a repeated window records.
 
+    def is_streamed(self, query: Query) -> bool:
+        return self.streams_wide_updates and is_wide_update(query)
 
-_ALGORITHM_4 = Algorithm(matches_overlaps=False, excuses_deferrals=False)
+
+def is_wide_update(query: Query) -> bool:
+    return query.kind == "vector_sum" and query.size > MAX_NARROW_VALUE_COUNT
+
+
+_ALGORITHM_5 = Algorithm(streams_wide_updates=False, chooses_weight_type=False)
+_ALGORITHM_4 = _ALGORITHM_5._replace(matches_overlaps=False, excuses_deferrals=False)
 _ALGORITHM_3 = _ALGORITHM_4._replace(
     estimator="combined-pooling",
     screens_with_distinct_counts=False,
@@ -36,10 +49,11 @@ ALGORITHMS = {
     2: _ALGORITHM_3._replace(drops_repeated_windows=False, replacement_for_repeats=3),
     3: _ALGORITHM_3,
     4: _ALGORITHM_4,
-    5: Algorithm(),
+    5: _ALGORITHM_5,
+    6: Algorithm(),
 }
 MERGE_ALGORITHM = max(ALGORITHMS)  # The default.
-FORMER_MERGE_ALGORITHM = 4  # The default of releases 0.4.0 and 0.5.0.
+FORMER_MERGE_ALGORITHMS = (4, 5)  # The defaults of releases 0.4.0 to 0.6.0.
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
 PUBLISH_ALGORITHM = 2**31
 

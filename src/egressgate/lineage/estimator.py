@@ -122,15 +122,23 @@ def compute_median(values: Floats) -> Floats:
 
 
 def find_absurd_rows(
-    releases: Updates, release_norms: Floats, sites: Updates, mean_bound: float, outlier_factor: float
+    releases: Updates,
+    release_norms: Floats,
+    sites: Updates,
+    mean_bound: float,
+    outlier_factor: float,
+    site_norms: Floats | None = None,
 ) -> NDArray[np.bool_]:
     """Return which releases are longer than noise and their count can explain.
 
     A mean is at most `mean_bound` if the releaser clipped, and is expected within `outlier_factor` times the
-    norm of the median site's.
+    norm of the median site's. With `site_norms`, no vector is read.
     """
     if (rows := sites.find_reliable_rows()) is not None:
-        mean_norms = compute_row_norms(sites.vectors, sites.read_means, rows)
+        if site_norms is None:
+            mean_norms = compute_row_norms(sites.vectors, sites.read_means, rows)
+        else:
+            mean_norms = site_norms[rows] / sites.counts[rows]
         mean_bound = min(mean_bound, outlier_factor * float(compute_median(mean_norms)))
     if math.isinf(mean_bound):
         return np.zeros(len(release_norms), np.bool_)
@@ -149,8 +157,9 @@ class FleetMean:
     count_variance: float
 
     def shrink_mean(self, prior_norm: float) -> Floats:
-        """Return `mean`, shrunk toward zero as the norm of its noise approaches `prior_norm`."""
-        return self.mean / (1 + len(self.mean) * self.variance / (prior_norm * prior_norm))
+        """Shrink `mean` toward zero, in place, as the norm of its noise approaches `prior_norm`."""
+        divisor = 1 + len(self.mean) * self.variance / (prior_norm * prior_norm)
+        return np.divide(self.mean, divisor, out=self.mean)
 
 
 def compute_variance_weights(sites: Updates) -> Floats:
@@ -203,12 +212,18 @@ def clip_toward_median(sites: Updates, center_rows: NDArray[np.intp] | None = No
     distances = compute_row_norms(
         vectors, lambda index, columns: sites.read_means(index, columns) - center[columns], rows
     )
-    radius = max(center_norm, CLIP_RADIUS_FACTOR * float(compute_median(distances)))
-    noise_norms = sites.compute_noise_norms() + sites.compute_count_margins() * center_norm
     norms = compute_row_norms(
         vectors, lambda index, columns: vectors[index, columns] - sites.counts[index, None] * center[columns]
     )
-    return _ClippedVectors(sites, center, norms, np.maximum(sites.counts, 0.0) * radius + noise_norms)
+    return _ClippedVectors(sites, center, norms, compute_residual_limits(sites, center_norm, distances))
+
+
+def compute_residual_limits(sites: Updates, center_norm: float, distances: Floats) -> Floats:
+    """Return the longest residual of each site. `distances` are the reliable sites' from the center."""
+    radius = max(center_norm, CLIP_RADIUS_FACTOR * float(compute_median(distances)))
+    noise_norms = sites.compute_noise_norms() + sites.compute_count_margins() * center_norm
+    limits: Floats = np.maximum(sites.counts, 0.0) * radius + noise_norms
+    return limits
 
 
 def _sum_weighted_rows(vectors: Matrix, weights: Floats) -> Floats:
@@ -225,7 +240,11 @@ def divide_weighted(
 ) -> FleetMean:
     """Return the ratio of the weighted sums of the vectors and of the counts. The divisor has a floor."""
     vectors = clip_toward_median(sites, center_rows) if is_clipped else sites.vectors
-    total = _sum_weighted_rows(vectors, weights)
+    return divide_total(sites, weights, _sum_weighted_rows(vectors, weights))
+
+
+def divide_total(sites: Updates, weights: Floats, total: Floats) -> FleetMean:
+    """Divide `total`, the weighted sum of the vectors, in place."""
     squared_weights = weights * weights
     count = float(sum_rows(weights * sites.counts))
     count_variance = float(sum_rows(squared_weights * sites.count_variances))
@@ -237,6 +256,9 @@ def divide_weighted(
 
 def divide_sums(sites: Updates) -> Floats:
     """Return the sum of the vectors divided by the sum of the counts, or zeros if that is 0."""
-    total = _sum_weighted_rows(sites.vectors, np.ones_like(sites.counts))
+    return divide_by_counts(sites, _sum_weighted_rows(sites.vectors, np.ones_like(sites.counts)))
+
+
+def divide_by_counts(sites: Updates, total: Floats) -> Floats:
     count = float(sum_rows(sites.counts))
-    return total / count if count else np.zeros_like(total)
+    return np.divide(total, count, out=total) if count else np.zeros_like(total)

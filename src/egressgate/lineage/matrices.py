@@ -41,8 +41,15 @@ class PayloadMatrix:
         self, spool: Spool, addresses: Integers, column_count: int, integer_sizes_bytes: NDArray[np.uint8]
     ) -> None:
         self.shape = (len(addresses), column_count)
-        self._memory, descriptors, offsets = spool.locate_records(addresses)
-        self._locations = np.column_stack([descriptors, offsets, integer_sizes_bytes])
+        self._is_spooled = bool((addresses >= 0).all())  # Otherwise it has only a shape.
+        self._memory, descriptors, offsets = spool.locate_records(np.maximum(addresses, 0))
+        self._spool_locations = np.column_stack([descriptors, offsets, integer_sizes_bytes])
+
+    @property
+    def _locations(self) -> Integers:
+        if not self._is_spooled:
+            raise ValueError("a payload file of this matrix is not in the spool")
+        return self._spool_locations
 
     def __getitem__(self, key: tuple[RowIndex, slice], /) -> Floats:
         return self.sum_groups(key[0], np.arange(len(self._locations[key[0]])), key[1])

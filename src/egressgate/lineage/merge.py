@@ -63,13 +63,16 @@ def screen_updates(
     allowances: Mapping[int, DeferralAllowance] | None = None,
     weight_type: WeightType = "float64",
 ) -> None:
-    """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
+    """Exclude the unusable vector sums, apart from the absurd ones that only `aggregate_wide_updates` finds.
+
+    `staleness` has an item for each ancestor of the new version.
+    """
     definitions: Definitions = dict(selection.definitions)
     tensor_names = set(list_tensor_headers(parent_model))
     free_bytes = (max_model_bytes or MAX_GROWN_MODEL_BYTES) - len(parent_model)
     if recipe.rules.reserves_offset_growth:
         free_bytes -= OFFSET_GROWTH_BYTES * len(tensor_names)
-    counts = _select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions
+    counts = select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions
     # New tensors are added for the most widely released definitions first, so one site cannot displace them.
     for definition in sorted(_select_updates(definitions), key=lambda item: (-len(item.slots), item.digest)):
         is_stale = find_stale_rows(definition, staleness, recipe.max_staleness, allowances or {})
@@ -85,18 +88,31 @@ def screen_updates(
                 selection.exclude_rows(usable, np.ones(len(usable.rows), np.bool_), "model-full")
                 continue
             free_bytes -= size_bytes
-        if (count := definition.denominator) is not None:
-            bound = _get_mean_norm(count) if _counts_every_row(count, definition.query) else math.inf
-            selection.exclude_rows(usable, _find_absurd_rows(usable, counts, bound, recipe), "absurd")
+        if definition.denominator is not None and not recipe.rules.is_streamed(definition.query):
+            selection.exclude_rows(usable, find_absurd_rows(usable, counts, recipe), "absurd")
 
 
-def compute_model(definitions: Definitions, parent: ParentFiles, recipe: Recipe) -> ModelFiles:
-    """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero."""
-    definitions, weight_type = _select_inputs(definitions, recipe), read_weight_type(parent.optimizer_state)
+def compute_model(
+    definitions: Definitions,
+    parent: ParentFiles,
+    recipe: Recipe,
+    streamed_means: dict[str, Floats] | None = None,
+) -> ModelFiles:
+    """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero.
+
+    It empties `streamed_means`, the result of `aggregate_wide_updates`.
+    """
+    definitions, weight_type = select_inputs(definitions, recipe), read_weight_type(parent.optimizer_state)
     tensors, state = view_tensors(parent.model), load_state(parent.optimizer_state, recipe)
     restore_weights(tensors, state)
     for definition in _select_updates(definitions):
-        digest, step = definition.digest, _aggregate_updates(definition, definitions, recipe)
+        digest = definition.digest
+        if recipe.rules.is_streamed(definition.query):
+            step = (streamed_means or {}).pop(digest)
+        else:
+            step = _compute_mean(
+                load_sites(definition, definitions, recipe), recipe, get_prior_norm(definition)
+            )
         _convert_to_step(step, definition, state, recipe)
         if digest in tensors:
             weights = convert_weights(f"definition {digest}", tensors.pop(digest), len(step))
@@ -123,40 +139,48 @@ def _convert_to_step(mean: Floats, definition: Definition, state: Tensors, recip
         mean *= recipe.learning_rate
 
 
-def _aggregate_updates(definition: Definition, definitions: Definitions, recipe: Recipe) -> Floats:
-    sites = _sum_by_site(definition, _load_updates(definition, definitions, recipe))
-    denominator = definition.denominator
-    return _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
+def load_sites(definition: Definition, definitions: Definitions, recipe: Recipe) -> Updates:
+    return _sum_by_site(definition, _load_updates(definition, definitions, recipe))
 
 
 def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[int, tuple[float, float]]]:
     """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
-    shares, definitions = {}, _select_inputs(definitions, recipe)
+    shares, definitions = {}, select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
-        sites = _sum_by_site(definition, _load_updates(definition, definitions, recipe))
+        sites = load_sites(definition, definitions, recipe)
         counts = np.maximum(sites.counts, 0.0)
         columns = [
             (values / (values.sum() or 1.0)).tolist()
-            for values in (counts, counts * _compute_weights(sites, recipe))
+            for values in (counts, counts * compute_weights(sites, recipe))
         ]
         shares[definition.digest] = dict(zip(definition.slots, zip(*columns, strict=True), strict=True))
     return shares
 
 
-def _find_absurd_rows(
-    definition: Definition, definitions: Definitions, mean_bound: float, recipe: Recipe
+def find_absurd_rows(
+    definition: Definition,
+    definitions: Definitions,
+    recipe: Recipe,
+    norms: tuple[Floats, Floats] | None = None,
 ) -> Mask:
+    """`norms` are those of each release and of each site's sum. Without them, the spool is read."""
+    count = definition.denominator
+    mean_bound = (
+        get_prior_norm(definition) if count and _counts_every_row(count, definition.query) else math.inf
+    )
+    release_norms, site_norms = norms or (definition.values.compute_norms(), None)
     releases = _load_updates(definition, definitions, recipe)
     # The encodings may have rounded a vector up and its count down.
     rounding_factors = (
         definition.rounding_factors * _select_counts(definition, definitions, recipe).rounding_factors
     )
-    norms = definition.values.compute_norms() / rounding_factors
     sites = _sum_by_site(definition, releases)
-    return estimator.find_absurd_rows(releases, norms, sites, mean_bound, recipe.outlier_factor)
+    return estimator.find_absurd_rows(
+        releases, release_norms / rounding_factors, sites, mean_bound, recipe.outlier_factor, site_norms
+    )
 
 
-def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
+def compute_weights(sites: Updates, recipe: Recipe) -> Floats:
     if recipe.weighting == "plain":
         return np.ones_like(sites.counts)
     return {
@@ -167,7 +191,7 @@ def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
 
 
 def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
-    weights = _compute_weights(sites, recipe)
+    weights = compute_weights(sites, recipe)
     if recipe.weighting == "plain":
         if recipe.rules.has_plain_divisor_floor:
             return estimator.divide_weighted(sites, weights, is_clipped=False).mean
@@ -181,7 +205,7 @@ def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
             return pooling.compute_pooled_mean(sites, weights, prior_norm)
 
 
-def _select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:
+def select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:
     if not recipe.rules.drops_repeated_windows:
         return definitions
     by_cadence = recipe.rules.matches_overlaps
@@ -229,9 +253,9 @@ def _sum_by_site(definition: Definition, releases: Updates) -> Updates:
     return Updates(vectors, *(sum_groups(column, starts) for column in columns))
 
 
-def _get_mean_norm(denominator: Query) -> float:
+def get_prior_norm(definition: Definition) -> float:
     """Return the ratio of a unit's longest vector, 1, to its least count, in units of the clip norms."""
-    return max(1.0, denominator.clip_norm)
+    return max(1.0, definition.denominator.clip_norm) if definition.denominator else math.inf
 
 
 def _counts_every_row(denominator: Query, query: Query) -> bool:

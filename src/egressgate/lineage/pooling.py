@@ -1,4 +1,4 @@
-"""The arithmetic of merge algorithms 2 to 4: the linear estimate of the pooled mean, for sites that differ.
+"""The arithmetic of merge algorithms 2 to 6: the linear estimate of the pooled mean, for sites that differ.
 
 The weights depend on counts and noise variances alone, and the median on a bounded number of
 vectors. `estimator` has the units and the rules for reproducible results, and journal/merge-pooling.md has
@@ -8,6 +8,7 @@ the experiments.
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from egressgate.lineage import estimator
 from egressgate.lineage.estimator import FleetMean, Floats, Updates, sum_chunks, sum_rows
@@ -64,17 +65,29 @@ def compute_site_weights(sites: Updates) -> Floats:
     )
 
 
+def select_center_rows(sites: Updates, weights: Floats) -> NDArray[np.intp] | None:
+    """Return the reliable sites with the largest shares, if there are enough for a median."""
+    if (rows := sites.find_reliable_rows()) is None:
+        return None
+    ranking = np.argsort(-(weights * sites.counts)[rows], kind="stable")
+    return np.sort(rows[ranking[:MAX_SEPARATE_SITE_COUNT]])
+
+
 def compute_pooled_mean(sites: Updates, weights: Floats, prior_norm: float) -> Floats:
-    """Return the fleet's mean: clipped, shrunk, and zero unless the releases show that there was data."""
-    if (rows := sites.find_reliable_rows()) is not None:
-        ranking = np.argsort(-(weights * sites.counts)[rows], kind="stable")
-        rows = np.sort(rows[ranking[:MAX_SEPARATE_SITE_COUNT]])
+    rows = select_center_rows(sites, weights)
     estimate = estimator.divide_weighted(sites, weights, is_clipped=True, center_rows=rows)
+    return scale_mean(sites, estimate, prior_norm)
+
+
+def scale_mean(sites: Updates, estimate: FleetMean, prior_norm: float) -> Floats:
+    """Return the mean of `estimate`: shrunk, and zero unless the releases show that there was data."""
     evidence = _measure_evidence(estimate)
     if estimate.count_variance:  # One noisy count must not hide the data that the precise ones show.
         precision = float(sum_rows(1 / sites.count_variances))
         evidence = max(evidence, float(sum_rows(sites.counts / sites.count_variances)) / math.sqrt(precision))
-    return estimate.shrink_mean(prior_norm) * _compute_step_fraction(evidence)
+    mean = estimate.shrink_mean(prior_norm)
+    mean *= _compute_step_fraction(evidence)
+    return mean
 
 
 def compute_vector_weights(sites: Updates) -> Floats:
@@ -87,7 +100,8 @@ def compute_combined_mean(sites: Updates, weights: Floats, prior_norm: float) ->
     """Return the mean of algorithms 2 and 3, which clip the small sites only as one sum."""
     rows, row_weights = _combine_small_sites(sites, weights)
     estimate = estimator.divide_weighted(rows, row_weights, is_clipped=True)
-    return estimate.shrink_mean(prior_norm) * _compute_step_fraction(_measure_evidence(estimate))
+    fraction = _compute_step_fraction(_measure_evidence(estimate))
+    return estimate.shrink_mean(prior_norm) * fraction
 
 
 def _compute_step_fraction(evidence: float) -> float:

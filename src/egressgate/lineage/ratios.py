@@ -2,12 +2,13 @@
 
 import itertools
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from egressgate.errors import InputError
+from egressgate.lineage.lazy_list import build_list
 from egressgate.lineage.release_table import Definition, Definitions
 from egressgate.lineage.statistics import CONFIDENCE_SIGMAS, Interval, PooledStatistic, Statistic
 from egressgate.privacy.plan import Cadence
@@ -22,12 +23,12 @@ class Ratio:
     numerator_sha256: str
     denominator_sha256: str
     cadence: Cadence
-    labels: list[str | int]
+    labels: Sequence[str | int]
     site_count: int
     window_count: int  # Summed over the sites.
     # None where the denominator is within its noise of zero, so that any ratio is possible.
-    values: list[float | None]
-    intervals: list[Interval | None]
+    values: Sequence[float | None]
+    intervals: Sequence[Interval | None]
 
 
 @dataclass(frozen=True)
@@ -113,32 +114,36 @@ def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Sta
         raise InputError(
             f"{names[0]} has {numerator.query.size:,} values; to list their ratios, pass --updates"
         )
-    divisors, categories = denominator.totals, numerator.query.categories
-    if denominator.query.size == 1 and not denominator.query.categories:
-        divisors = divisors * numerator.query.size
-    elif not categories or categories != denominator.query.categories:
+    categories, length = numerator.query.categories, numerator.query.size
+    is_single = denominator.query.size == 1 and not denominator.query.categories
+    if not is_single and (not categories or categories != denominator.query.categories):
         raise InputError(
             f"{names[1]} must be a count, a sum, or a histogram with the categories of {names[0]}"
         )
-    pairs = list(zip(numerator.totals, divisors, strict=True))
-    intervals = [
-        compute_ratio_interval(
+
+    def list_pairs(part: slice) -> list[tuple[float, float]]:
+        divisors = itertools.repeat(denominator.totals[0]) if is_single else denominator.totals[part]
+        return list(zip(numerator.totals[part], divisors, strict=False))
+
+    def compute_interval(total: float, divisor: float) -> Interval | None:
+        return compute_ratio_interval(
             total, numerator.total_standard_error, divisor, denominator.total_standard_error
         )
-        for total, divisor in pairs
-    ]
+
     return Ratio(
         numerator=names[0],
         denominator=names[1],
         numerator_sha256=numerator.definition_sha256,
         denominator_sha256=denominator.definition_sha256,
         cadence=numerator.cadence,
-        labels=list(categories or range(numerator.query.size)),
+        labels=build_list(length, lambda part: list((categories or range(length))[part])),
         site_count=numerator.site_count,
         window_count=numerator.release_count,
-        values=[
-            total / divisor if interval else None
-            for (total, divisor), interval in zip(pairs, intervals, strict=True)
-        ],
-        intervals=intervals,
+        values=build_list(
+            length,
+            lambda part: [
+                pair[0] / pair[1] if compute_interval(*pair) else None for pair in list_pairs(part)
+            ],
+        ),
+        intervals=build_list(length, lambda part: [compute_interval(*pair) for pair in list_pairs(part)]),
     )

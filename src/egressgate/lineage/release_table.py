@@ -1,4 +1,4 @@
-"""The releases of a merge, as one table for each query definition. Their payloads stay in a spool."""
+"""The releases of a merge, as one table for each query definition. Narrow payloads stay in a spool."""
 
 import datetime
 import io
@@ -81,10 +81,16 @@ class Definition:
     @property
     def values(self) -> PayloadMatrix:
         """A row for each release, in units of `clip_norm`."""
-        if (self.rows["address"] < 0).any():
-            raise ValueError(f"a payload file of definition {self.digest} was not read")
+        return PayloadMatrix(self.spool, self.rows["address"], self.query.size, self.integer_sizes_bytes)
+
+    @property
+    def integer_sizes_bytes(self) -> NDArray[np.uint8]:
         sizes = np.array([INTEGER_SIZES_BYTES[query.payload_encoding] for _, query in self.sources], np.uint8)
-        return PayloadMatrix(self.spool, self.rows["address"], self.query.size, sizes[self.rows["source"]])
+        return sizes.take(self.rows["source"])
+
+    @property
+    def payload_sizes_bytes(self) -> Integers:
+        return np.array([query.payload_size_bytes for _, query in self.sources]).take(self.rows["source"])
 
     @property
     def rounding_factors(self) -> Floats:

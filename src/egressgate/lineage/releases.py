@@ -15,7 +15,7 @@ from egressgate.ledger.canonical import Count
 from egressgate.ledger.commands import ActivateFormat, Pause
 from egressgate.ledger.entries import CommandEntry, ModelVersion, PayloadLostEntry
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.payload_file import ChunkList
+from egressgate.ledger.payload_file import ChunkList, PayloadFile
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import LoggedWithdrawal, list_withdrawals
 from egressgate.tlog.merkle import Frontier
@@ -82,6 +82,8 @@ class SiteReleases:
     week_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
     # Before the ranges: the vector sums of whose definition and days the ranges repeat any.
     earlier_updates: list[EarlierUpdate] = field(default_factory=list)
+    # By generation and index: the usable files that are not spooled, because each pass reads the shard.
+    streamed_files: dict[tuple[int, int], PayloadFile] = field(default_factory=dict)
 
 
 class RangeVerifier:

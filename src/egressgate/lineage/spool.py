@@ -1,4 +1,4 @@
-"""The temporary storage of a merge's payloads."""
+"""The temporary storage of a merge's narrow payloads, and of the wide ones of algorithms 1 to 5."""
 
 import hashlib
 import io
@@ -35,7 +35,7 @@ class Spool:
         self.write_bytes(address + size_bytes - 1, b"\0")
         return address
 
-    def write_bytes(self, address: int, data: bytes) -> None:
+    def write_bytes(self, address: int, data: bytes | memoryview) -> None:
         file, self._memory = self.files[self._own_index], None
         file.seek(address % (1 << _OFFSET_BIT_COUNT))
         file.write(data)

@@ -5,12 +5,16 @@ import functools
 import hashlib
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from egressgate.lineage.algorithms import is_wide_update
 from egressgate.lineage.estimator import Floats, sum_rows
+from egressgate.lineage.lazy_list import build_list
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions
+from egressgate.lineage.stripes import RunScan, Scan
 from egressgate.lineage.version_payload import MAX_SLOT_COUNT
 from egressgate.privacy.plan import MAX_LABEL_COUNT, Cadence, Query
 
@@ -26,7 +30,8 @@ Interval = tuple[float, float]
 class Statistic:
     """Values are in the query's own units. A standard error is that of the noise in each value.
 
-    The three lists are empty above `MAX_LISTED_VALUE_COUNT` values, unless those were requested.
+    The three lists are empty above `MAX_LISTED_VALUE_COUNT` values, unless those were requested. They are
+    then computed on use.
     """
 
     definition_sha256: str
@@ -36,10 +41,10 @@ class Statistic:
     release_count: int
     first_window: datetime.date
     last_window: datetime.date
-    totals: list[float]  # Of the clipped contributions, and as noisy as the smallest budget.
+    totals: Sequence[float]  # Of the clipped contributions, and as noisy as the smallest budget.
     total_standard_error: float
-    total_intervals: list[Interval]  # At `CONFIDENCE_LEVEL`.
-    weighted_means: list[float]  # Per release, weighted by inverse noise variance.
+    total_intervals: Sequence[Interval]  # At `CONFIDENCE_LEVEL`.
+    weighted_means: Sequence[float]  # Per release, weighted by inverse noise variance.
     weighted_mean_standard_error: float
 
 
@@ -83,8 +88,9 @@ class RunningStatistic:
             raise ValueError("a statistic needs at least one release")
         total, variance, weighted_total, precision = self._sums
         scale = self._query.clip_norm
-        totals, standard_error = (total * scale).tolist(), math.sqrt(variance) * scale
+        standard_error = math.sqrt(variance) * scale
         margin = CONFIDENCE_SIGMAS * standard_error
+        totals = build_list(len(total), lambda part: (total[part] * scale).tolist())
         return Statistic(
             definition_sha256=self._digest,
             query=self._query,
@@ -97,8 +103,12 @@ class RunningStatistic:
             last_window=datetime.date.fromordinal(max(self._windows)),
             totals=totals,
             total_standard_error=standard_error,
-            total_intervals=[(value - margin, value + margin) for value in totals],
-            weighted_means=(weighted_total / precision * scale).tolist(),
+            total_intervals=build_list(
+                len(total), lambda part: [(value - margin, value + margin) for value in totals[part]]
+            ),
+            weighted_means=build_list(
+                len(total), lambda part: (weighted_total[part] / precision * scale).tolist()
+            ),
             weighted_mean_standard_error=scale / math.sqrt(precision),
         )
 
@@ -108,12 +118,13 @@ class DistinctStatistic:
 
     def __init__(self, *, include_wide_values: bool = False) -> None:
         create_statistic = functools.partial(RunningStatistic, include_wide_values=include_wide_values)
+        self._include_wide_values = include_wide_values
         self._pooled = create_statistic()
         # By `base_version` and `is_unknown_version`.
         self._groups: defaultdict[tuple[int, bool], RunningStatistic] = defaultdict(create_statistic)
         self._slot_bits: dict[int, bytes] = {}  # By the window's ordinal: the slots that are counted.
 
-    def add_releases(self, definition: Definition, version: int) -> None:
+    async def add_releases(self, definition: Definition, version: int, run_scan: RunScan) -> None:
         """Add the releases that `version` merged."""
         definition = definition.drop_repeated_windows()
         windows, is_new = definition.rows["window"], np.zeros(len(definition.rows), np.bool_)
@@ -127,10 +138,25 @@ class DistinctStatistic:
             self._slot_bits[window] = np.packbits(bits).tobytes().rstrip(b"\0")
         if not is_new.any():
             return
-        self._pooled.add_releases(definition := definition.select_rows(is_new))
+        sums = await self._sum_streamed(definition := definition.select_rows(is_new), run_scan)
+        self._pooled.add_releases(definition, sums)
         for base_version in np.unique(base_versions := definition.rows["base_version"]).tolist():
             group = self._groups[base_version, base_version >= version]
-            group.add_releases(definition.select_rows(base_versions == base_version))
+            part = definition.select_rows(base_versions == base_version)
+            is_whole = len(part.rows) == len(definition.rows)
+            group.add_releases(part, sums if is_whole else await self._sum_streamed(part, run_scan))
+
+    async def _sum_streamed(self, definition: Definition, run_scan: RunScan) -> list[Floats] | None:
+        """Like `_compute_sums`, if values are needed that the spool lacks."""
+        if not self._include_wide_values or (definition.rows["address"] >= 0).all():
+            return None
+        variances = definition.compute_variances()
+        starts, ones = np.arange(len(variances)), np.ones_like(variances)
+        total, weighted_total = [
+            (await run_scan(definition, Scan(starts, ones, factors, starts[:0]))).total
+            for factors in (ones, 1 / variances)
+        ]
+        return [total, sum_rows(variances), weighted_total, sum_rows(1 / variances)]
 
     def get_statistic(self) -> PooledStatistic:
         groups = [
@@ -150,12 +176,15 @@ def compute_statistic(definition: Definition, sums: list[Floats] | None = None) 
     return running.get_statistic()
 
 
-def compute_version_statistics(definitions: Definitions) -> tuple[str, list[Statistic]]:
+def compute_version_statistics(
+    definitions: Definitions, *, covers_wide_values: bool = True
+) -> tuple[str, list[Statistic]]:
     """Return the manifest's digest, which covers every release, and statistics that count a window once."""
     digest, statistics = hashlib.sha256(), {key: list[Statistic]() for key in definitions}
     for key in sorted(definitions):
         for part in definitions[key].split_by_cadence():
-            total, variance, weighted_total, precision = sums = _compute_sums(part, has_values=True)
+            has_values = covers_wide_values or not is_wide_update(part.query)
+            total, variance, weighted_total, precision = sums = _compute_sums(part, has_values=has_values)
             distinct, scale = part.drop_repeated_windows(), part.query.clip_norm
             statistics[key].append(compute_statistic(distinct, sums if distinct is part else None))
             total *= scale

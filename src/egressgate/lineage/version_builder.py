@@ -12,19 +12,22 @@ from msgspec.structs import replace
 from egressgate.errors import InputError
 from egressgate.ledger.cadence import list_covered_days
 from egressgate.ledger.canonical import compute_digest, encode_canonical
+from egressgate.ledger.roster import Enrolment
 from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
 from egressgate.lineage.model_file import check_file_sizes
 from egressgate.lineage.model_ledger import UsageTree
-from egressgate.lineage.model_metadata import read_header_metadata
-from egressgate.lineage.precision import read_weight_type
+from egressgate.lineage.model_metadata import ModelMetadata, read_header_metadata
+from egressgate.lineage.precision import choose_weight_type, drain_files, read_weight_type
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import DeferralAllowance, SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_version_statistics
+from egressgate.lineage.stripes import RunScan
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
 from egressgate.lineage.version_payload import ModelFiles, SiteUsage, VersionPayload
+from egressgate.lineage.wide_updates import aggregate_wide_updates
 
 _MODEL_FULL_BYTES = 32 * 2**20  # The limit of the logged versions that have the exclusion "model-full".
 _EMPTY_STATISTICS_SHA256 = compute_digest(b"")
@@ -55,6 +58,9 @@ class MergeInput:
     sites: Mapping[int, SiteReleases]  # By slot. Any other site gets empty ranges.
     definitions: Definitions  # The releases of `sites`.
     allowances: Mapping[int, DeferralAllowance] = field(default_factory=dict)  # By slot.
+    enrolments: Mapping[int, Enrolment] = field(
+        default_factory=dict
+    )  # Of `sites`, as their shards have them.
 
     def omit_sites(self, slots: Collection[int]) -> "MergeInput":
         """Return the input that results if `slots` are not read."""
@@ -67,6 +73,7 @@ class MergeInput:
             {slot: site for slot, site in self.sites.items() if slot not in slots},
             sort_definitions(definition for definition in remainders if len(definition.rows)),
             self.allowances,
+            self.enrolments,
         )
 
 
@@ -78,11 +85,12 @@ class MergeOutput:
     definitions: Definitions  # The releases that were not excluded.
 
 
-def build_merge(
+async def build_merge(
     header: VersionHeader,
     source: MergeInput,
     parent: ParentFiles,
     staleness: Mapping[int, int],
+    run_scan: RunScan,
     logged_reasons: Collection[ExclusionReason] | None = None,
 ) -> MergeOutput:
     """To recompute a logged version, pass the reasons of its exclusions."""
@@ -109,6 +117,10 @@ def build_merge(
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
+    if header.parent_version == 0 and recipe.rules.chooses_weight_type:
+        queries = (definition.query for definition in selection.definitions.values())
+        value_count = sum(query.size for query in queries if query.kind == "vector_sum")
+        parent = ParentFiles(*drain_files({}, {}, ModelMetadata(), choose_weight_type(value_count)))
     max_model_bytes, weight_type = None, read_weight_type(parent.optimizer_state)
     if logged_reasons is not None:
         max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
@@ -117,11 +129,14 @@ def build_merge(
     )
     if logged_reasons is None:
         _refuse_full_model(selection, source)
+    streamed_means = await aggregate_wide_updates(selection, recipe, run_scan)
 
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
-    statistics_sha256, statistics = compute_version_statistics(definitions)
-    files = check_file_sizes(compute_model(definitions, parent, recipe))
+    statistics_sha256, statistics = compute_version_statistics(
+        definitions, covers_wide_values=not recipe.rules.streams_wide_updates
+    )
+    files = check_file_sizes(compute_model(definitions, parent, recipe, streamed_means))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
 

@@ -11,6 +11,7 @@ from egressgate.errors import FormatError
 from egressgate.ledger.canonical import Count, Digest, Name
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.manifest import FormatHeader
+from egressgate.lineage.model_metadata import read_header_metadata
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.usage import UsageRange
 from egressgate.tlog.merkle import Frontier
@@ -18,10 +19,10 @@ from egressgate.tlog.merkle import Frontier
 MAX_SLOT_COUNT = 65_536
 SALT_SEED_SIZE_BYTES = 32
 FILE_VERSION_FORMAT = 3
-# A larger state, which release 0.6.0 could not log, has parts: each upload request describes its file.
+# A state has parts, which are hashed and copied concurrently, unless release 0.6.0 could have logged it.
 MAX_WHOLE_STATE_BYTES = 512 * 2**20
-STATE_PART_SIZE_BYTES = 128 * 2**20
-MAX_STATE_PART_COUNT = 64
+STATE_PART_SIZE_BYTES = 64 * 2**20
+MAX_STATE_PART_COUNT = 128
 
 Value = TypeVar("Value")
 SaltSeed = Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
@@ -37,7 +38,8 @@ class ModelFiles(NamedTuple):
 
 def split_state(state: bytes) -> list[memoryview]:
     """Return the content of each file that stores `state`."""
-    size_bytes = STATE_PART_SIZE_BYTES if len(state) > MAX_WHOLE_STATE_BYTES else MAX_WHOLE_STATE_BYTES
+    has_parts = len(state) > MAX_WHOLE_STATE_BYTES or (state and read_header_metadata(state))
+    size_bytes = STATE_PART_SIZE_BYTES if has_parts else MAX_WHOLE_STATE_BYTES
     return [memoryview(state)[start : start + size_bytes] for start in range(0, len(state), size_bytes)]
 
 

@@ -19,15 +19,15 @@ from tests.unit.shard.test_payload_files import get_payload, upload_file
 
 @contextlib.contextmanager
 def record_downloads():
-    """Yield a list that gets each download's slot and index, and one of the concurrent downloads' counts."""
+    """Yield a list that gets each download's origin and index, and one of concurrent downloads' counts."""
     downloads, active, active_counts, download_file = [], set(), [], file_reader.download_release_file
 
-    async def record_download(group, origin, release, *arguments):
-        downloads.append((release.slot, release.index))
-        active.add(release)
+    async def record_download(group, source, *arguments):
+        downloads.append((source.origin, source.log_index))
+        active.add(source)
         active_counts.append(len(active))
-        address = await download_file(group, origin, release, *arguments)
-        active.remove(release)
+        address = await download_file(group, source, *arguments)
+        active.remove(source)
         return address
 
     with mock.patch.object(file_reader, "download_release_file", record_download):
@@ -61,7 +61,7 @@ async def test_withdrawn_stale_and_excluded_files_are_not_downloaded(vendor):
         await recompute_version(vendor.session)
         detail = await describe_version(vendor.session, include_releases=True)
     assert result.exclusion_counts == {"withdrawn": 2, "stale": 1, "excluded-site": 2}
-    assert downloads == [(0, used_index)] * 3
+    assert downloads == [(site.ledger.chain.enrolment.origin, used_index)] * 3
     assert detail.excluded_releases[1].payload_sha256 == get_payload(site, withdrawn_index)[0].sha256
 
 

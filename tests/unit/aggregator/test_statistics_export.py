@@ -16,6 +16,7 @@ from egressgate.lineage.ratios import compute_ratio_interval
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import group_by_definition
 from egressgate.lineage.statistics import DistinctStatistic, RunningStatistic, compute_statistic
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.accounting import GRID_BOUND
 from tests.support.site_log import PLAN_TOML, START_DATE
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor
@@ -64,7 +65,7 @@ async def test_queries_that_differ_only_in_name_count_once_with_the_least_noise(
     site.append_command(Withdraw(first_window=START_DATE, queries=("total",)))
     await vendor.deliver_log(site)
     version = await merge_releases(vendor.session, "week")
-    assert (version.release_count, version.recipe.algorithm) == (3, 5)
+    assert (version.release_count, version.recipe.algorithm) == (3, 6)
     (tasks,) = (await export_statistics(vendor.session)).statistics
     assert (tasks.totals, tasks.release_count) == ([5001 + 5010], 2)
     sigmas = [site.ledger.get_schedule().charges[name].grid_sigma / GRID_BOUND for name in ("tasks", "total")]
@@ -124,7 +125,8 @@ def test_each_sites_window_counts_once_however_the_releases_are_divided(seed: in
     ]
     part_size = generator.randint(1, len(keys))
     for start in range(0, len(keys), part_size):
-        running.add_releases(group_by_definition(releases[start : start + part_size], PLANS)[DIGEST], 1)
+        definition = group_by_definition(releases[start : start + part_size], PLANS)[DIGEST]
+        run_event_loop(running.add_releases(definition, 1, None))
     statistic = running.get_statistic()
     assert statistic.release_count == len(set(keys))
     assert statistic.totals == pytest.approx(sum(slot % 10 + day for slot, day in set(keys)) * MEAN, abs=0.01)

@@ -88,7 +88,6 @@ async def test_change_of_clip_norm_keeps_the_type_and_the_weights(vendor: Simula
 
 
 def test_large_state_is_stored_in_parts(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(version_payload, "MAX_WHOLE_STATE_BYTES", 50_000)
     monkeypatch.setattr(version_payload, "STATE_PART_SIZE_BYTES", 20_000)
     wide = Query(name="wide", kind="vector_sum", column="w", clip_norm=1, dimension=10_000)
 

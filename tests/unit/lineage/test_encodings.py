@@ -12,6 +12,7 @@ from egressgate.lineage.ratios import pair_releases
 from egressgate.lineage.release_table import ReleaseStore, Selection, group_by_definition
 from egressgate.lineage.spool import Spool
 from egressgate.lineage.statistics import DistinctStatistic, compute_version_statistics
+from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.block_encoding import decode_blocks, encode_blocks
 from egressgate.privacy.encodings import compute_payload_size
@@ -82,9 +83,8 @@ def test_statistic_of_a_wide_update_lists_its_values_only_on_request() -> None:
     definitions = group_by_definition(build_site(1, 2, dimension), build_plans(dimension))
     _, (count, update) = compute_version_statistics(definitions)
     assert (len(count.totals), update.totals, update.release_count) == (1, [], 2)
-    (requested := DistinctStatistic(include_wide_values=True)).add_releases(
-        definitions[update.definition_sha256], 1
-    )
+    requested = DistinctStatistic(include_wide_values=True)
+    run_event_loop(requested.add_releases(definitions[update.definition_sha256], 1, None))
     assert len(requested.get_statistic().totals) == dimension
     assert requested.get_statistic().total_standard_error == update.total_standard_error
 
