@@ -62,4 +62,4 @@ spec:
             - {name: tls, secret: {secretName: operator-tls, defaultMode: 288}}
             - {name: archive, persistentVolumeClaim: {claimName: registry, readOnly: true}}  # registry.yaml
             - {name: registry, emptyDir: {sizeLimit: 1Gi}}
-            - {name: spool, emptyDir: {}}  # The week's payloads.
+            - {name: spool, emptyDir: {}}  # The week's payloads, apart from those of wide updates.

@@ -19,7 +19,7 @@ from tests.support.cluster import TODAY, wait_until
 from tests.upgrade.fleet import LOAD_QUERY_COUNT, VERSIONS, Fleet, Version
 
 SITES = range(3)
-RELEASED_MERGE_ALGORITHM = 4
+RELEASED_MERGE_ALGORITHM = 5
 # The first word is the role whose configuration is passed.
 SERVICE_COMMANDS = {
     "serve": ("releaser", "releaser", "serve"),
