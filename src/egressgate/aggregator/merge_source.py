@@ -43,6 +43,7 @@ async def read_new_releases(
     manifests = attempt.history.manifests
     removed_sites = select_removed_sites(session.model_log_client.history_chain, attempt.enrolments.values())
     excluded_sites = removed_sites.union(excluded_sites)
+    recipe = replace(recipe, algorithm=recipe.rules.replacement_for_wide_updates or recipe.algorithm)
     limit_downloads(
         site_reads, resolve_recipe(recipe, {}, manifests), excluded_sites, manifests, attempt.version - 1
     )

@@ -37,7 +37,7 @@ from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_removal import map_removals
 from egressgate.lineage.algorithms import (
     ALGORITHMS,
-    FORMER_MERGE_ALGORITHMS,
+    FORMER_MERGE_ALGORITHM,
     MERGE_ALGORITHM,
     PUBLISH_ALGORITHM,
 )
@@ -115,7 +115,7 @@ async def merge_releases(
         # The first call may have preceded an upgrade, and so have had another default algorithm.
         if report is not None:
             requested = report.requested_recipe
-            if requested.algorithm in FORMER_MERGE_ALGORITHMS:
+            if requested.algorithm == FORMER_MERGE_ALGORITHM:
                 requested = replace(requested, algorithm=MERGE_ALGORITHM)
             return recipe.manifest_recipe in (manifest.recipe, requested)
         recorded = manifest.recipe.algorithm

@@ -24,6 +24,7 @@ class Algorithm(NamedTuple):
     has_plain_divisor_floor: bool = False
     counts_published_versions: bool = False  # Toward `max_staleness`.
     replacement_for_repeats: int | None = None  # The algorithm that a merge with a repeated window records.
+    replacement_for_wide_updates: int | None = None  # Likewise, for a merge with a wide update.
 
     def is_streamed(self, query: Query) -> bool:
         return self.streams_wide_updates and is_wide_update(query)
@@ -49,11 +50,12 @@ ALGORITHMS = {
     2: _ALGORITHM_3._replace(drops_repeated_windows=False, replacement_for_repeats=3),
     3: _ALGORITHM_3,
     4: _ALGORITHM_4,
-    5: _ALGORITHM_5,
+    5: _ALGORITHM_5._replace(replacement_for_wide_updates=6),
     6: Algorithm(),
 }
-MERGE_ALGORITHM = max(ALGORITHMS)  # The default.
-FORMER_MERGE_ALGORITHMS = (4, 5)  # The defaults of releases 0.4.0 to 0.6.0.
+# The default. Algorithm 6 differs only for wide updates, so release 0.6.0 still verifies every other merge.
+MERGE_ALGORITHM = 5
+FORMER_MERGE_ALGORITHM = 4  # The default of releases 0.4.0 and 0.5.0.
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
 PUBLISH_ALGORITHM = 2**31
 

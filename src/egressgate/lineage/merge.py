@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage import estimator, pooling
-from egressgate.lineage.algorithms import MERGE_ALGORITHM
+from egressgate.lineage.algorithms import MERGE_ALGORITHM, is_wide_update
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
@@ -45,6 +45,9 @@ def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[
         oldest_version = min(version for version, count in staleness.items() if count <= recipe.max_staleness)
         max_staleness = compute_staleness(manifests, len(manifests), recipe.algorithm)[oldest_version]
         return msgspec.structs.replace(recipe, max_staleness=max(recipe.max_staleness, max_staleness))
+    replacement = recipe.rules.replacement_for_wide_updates
+    if replacement is not None and any(is_wide_update(item.query) for item in definitions.values()):
+        return msgspec.structs.replace(recipe, algorithm=replacement)
     if (replacement := recipe.rules.replacement_for_repeats) is not None:
         updates = _select_updates(definitions)
         count_digests = {_get_denominator_digest(item) for item in updates if item.denominator}

@@ -88,7 +88,7 @@ async def test_merge_inherits_the_last_settings_but_not_the_algorithm(vendor: Si
     for retried_recipe in (None, recipe):
         assert (await merge_releases(vendor.session, "first", retried_recipe)).duplicate
     await publish_model(vendor.session, "tuned", await fetch_model(vendor.session), 1)
-    assert (await merge_releases(vendor.session, "second")).recipe == replace(recipe, algorithm=6)
+    assert (await merge_releases(vendor.session, "second")).recipe == replace(recipe, algorithm=5)
     assert (await merge_releases(vendor.session, "third", Recipe())).recipe == Recipe()
     assert (await recompute_version(vendor.session, 1)).summary.recipe == recipe
 

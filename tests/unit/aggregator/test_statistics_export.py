@@ -65,7 +65,7 @@ async def test_queries_that_differ_only_in_name_count_once_with_the_least_noise(
     site.append_command(Withdraw(first_window=START_DATE, queries=("total",)))
     await vendor.deliver_log(site)
     version = await merge_releases(vendor.session, "week")
-    assert (version.release_count, version.recipe.algorithm) == (3, 6)
+    assert (version.release_count, version.recipe.algorithm) == (3, 5)
     (tasks,) = (await export_statistics(vendor.session)).statistics
     assert (tasks.totals, tasks.release_count) == ([5001 + 5010], 2)
     sigmas = [site.ledger.get_schedule().charges[name].grid_sigma / GRID_BOUND for name in ("tasks", "total")]

@@ -15,6 +15,7 @@ from egressgate.aggregator.versions import merge_preview, merge_releases, previe
 from egressgate.cli.common import print_json
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage import precision, stripes
+from egressgate.lineage.algorithms import ALGORITHMS
 from egressgate.lineage.lazy_list import LazyList
 from egressgate.lineage.model_file import decode_model
 from egressgate.lineage.recipe import Recipe
@@ -86,10 +87,12 @@ async def test_merge_verification_and_export_spool_no_wide_file(vendor) -> None:
 @simulate_vendor()
 async def test_wide_version_of_algorithm_5_verifies_beside_algorithm_6(vendor) -> None:
     await deliver_night(vendor)
-    await merge_releases(vendor.session, "first", Recipe(algorithm=5))
+    with mock.patch.dict(ALGORITHMS, {5: ALGORITHMS[5]._replace(replacement_for_wide_updates=None)}):
+        assert (await merge_releases(vendor.session, "first")).recipe == Recipe(algorithm=5)  # As in 0.6.0.
     first_weights = await fetch_weights(vendor)
     await deliver_night(vendor, 1)
     assert (await merge_releases(vendor.session, "second")).recipe == Recipe(algorithm=6)
+    assert (await merge_releases(vendor.session, "second", Recipe())).duplicate
     np.testing.assert_allclose(await fetch_weights(vendor), 2 * first_weights)
     for version in (1, 2):
         await recompute_version(vendor.session, version)

@@ -20,6 +20,7 @@ from tests.unit.lineage.test_encodings import ENCODINGS, build_encoded_plans
 from tests.unit.lineage.test_merge import COUNT, MEAN, build_pair
 
 DIMENSION = 2 * 65_536 + 300
+RECIPE = Recipe(algorithm=6)
 PLANS = build_encoded_plans(DIMENSION)
 
 
@@ -80,7 +81,7 @@ def merge_releases(releases, recipe: Recipe, part_count: int = 1) -> tuple[bytes
 def test_result_is_that_of_algorithm_5(scales, excluded_slots, pass_counts, weighting) -> None:
     releases = build_releases(scales)
     expected, former_slots, _ = merge_releases(releases, Recipe(algorithm=5, weighting=weighting))
-    model, slots, pass_count = merge_releases(releases, Recipe(weighting=weighting))
+    model, slots, pass_count = merge_releases(releases, Recipe(algorithm=6, weighting=weighting))
     assert (slots, former_slots) == (excluded_slots, excluded_slots)
     assert pass_count == pass_counts[weighting == "plain"]
     ((weights,), (expected_weights,)) = decode_model(model).values(), decode_model(expected).values()
@@ -94,18 +95,18 @@ def test_absurd_and_repeated_releases_have_no_effect() -> None:
     repeat = replace(
         releases[-3], index=len(releases), payload=releases[-1].payload, plan_sha256=releases[-1].plan_sha256
     )
-    expected = merge_releases(honest, Recipe())[0]
-    assert merge_releases(releases, Recipe())[0] == merge_releases([*honest, repeat], Recipe())[0] == expected
+    expected = merge_releases(honest, RECIPE)[0]
+    assert merge_releases(releases, RECIPE)[0] == merge_releases([*honest, repeat], RECIPE)[0] == expected
 
 
 def test_stripes_batches_and_processes_change_no_bit(monkeypatch: pytest.MonkeyPatch) -> None:
     releases = build_releases([1e5, -9, *[1] * 68])
-    model = merge_releases(releases, Recipe())[0]
+    model = merge_releases(releases, RECIPE)[0]
     assert compute_digest(model)[:16] == "20554ee49db9df67"  # Stored versions must stay recomputable.
-    assert merge_releases(releases, Recipe(), part_count=2)[0] == model
+    assert merge_releases(releases, RECIPE, part_count=2)[0] == model
     monkeypatch.setattr(stripes, "MAX_STRIPE_BYTES", 1)
     monkeypatch.setattr(stripes, "MAX_BATCH_BYTES", 1)
-    assert merge_releases(releases, Recipe())[0] == model
+    assert merge_releases(releases, RECIPE)[0] == model
 
 
 def test_center_is_the_median_for_every_number_of_sites() -> None:
