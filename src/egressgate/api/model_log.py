@@ -72,5 +72,5 @@ READ_ROSTER_COUNT = Endpoint(
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
 # UpgradeNeededError for a model that release 0.6.0 cannot read. The second path describes that too.
 DESCRIBE_MODEL = Endpoint("/v1/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
-DESCRIBE_ANY_MODEL = Endpoint("/v2/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
+DESCRIBE_ANY_MODEL = Endpoint("/v1/any-model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
 READ_MODEL_CHUNKS = Endpoint("/v1/model-chunks", ModelChunksRequest, Chunks, MAX_ROSTER_CHAIN_BYTES)

@@ -11,7 +11,6 @@ from egressgate.errors import FormatError
 from egressgate.ledger.canonical import Count, Digest, Name
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.lineage.manifest import FormatHeader
-from egressgate.lineage.model_metadata import read_header_metadata
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.usage import UsageRange
 from egressgate.tlog.merkle import Frontier
@@ -23,6 +22,7 @@ FILE_VERSION_FORMAT = 3
 MAX_WHOLE_STATE_BYTES = 512 * 2**20
 STATE_PART_SIZE_BYTES = 64 * 2**20
 MAX_STATE_PART_COUNT = 128
+_METADATA_PREFIX = b'{"__metadata__"'  # Only the state of a rounded model has metadata.
 
 Value = TypeVar("Value")
 SaltSeed = Annotated[bytes, msgspec.Meta(min_length=SALT_SEED_SIZE_BYTES)]
@@ -38,7 +38,7 @@ class ModelFiles(NamedTuple):
 
 def split_state(state: bytes) -> list[memoryview]:
     """Return the content of each file that stores `state`."""
-    has_parts = len(state) > MAX_WHOLE_STATE_BYTES or (state and read_header_metadata(state))
+    has_parts = len(state) > MAX_WHOLE_STATE_BYTES or state.startswith(_METADATA_PREFIX, 8)
     size_bytes = STATE_PART_SIZE_BYTES if has_parts else MAX_WHOLE_STATE_BYTES
     return [memoryview(state)[start : start + size_bytes] for start in range(0, len(state), size_bytes)]
 
