@@ -59,7 +59,7 @@ class _Release(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class _Job:
+class _ScanJob:
     scan: Scan
     value_count: int
     releases: list[_Release]
@@ -92,7 +92,7 @@ async def run_scan(session: Session, source: MergeInput, definition: Definition,
         process_count = _choose_process_count(sizes_bytes, count_segments(definition.query.size))
     enrolments = {slot: source.enrolments[slot] for slot in definition.slots}
     integer_sizes_bytes = definition.integer_sizes_bytes.astype(np.int64)
-    job = _Job(scan, definition.query.size, releases, integer_sizes_bytes, enrolments, process_count)
+    job = _ScanJob(scan, definition.query.size, releases, integer_sizes_bytes, enrolments, process_count)
 
     def report_reads(buffer: Floats) -> None:
         read_bytes = int(buffer[:process_count].sum())
@@ -121,7 +121,7 @@ def _choose_process_count(payload_sizes_bytes: Integers, segment_count: int) -> 
 
 
 async def _run_processes(
-    session: Session, job: _Job, report_reads: Callable[[Floats], None]
+    session: Session, job: _ScanJob, report_reads: Callable[[Floats], None]
 ) -> tuple[Floats, list[SiteRead]]:
     with os.fdopen(os.memfd_create("merge-output"), "r+b") as file:
         file.truncate(job.buffer_length * np.dtype(np.float64).itemsize)
@@ -144,13 +144,17 @@ async def _run_processes(
     return buffer, [read for failures in results for read in failures]
 
 
-async def _serve_job(session: Session, job: _Job, file_descriptor: int) -> list[SiteRead]:
+async def _serve_job(session: Session, job: _ScanJob, file_descriptor: int) -> list[SiteRead]:
     buffer = np.frombuffer(mmap.mmap(file_descriptor, 0))
     return await _scan_columns(session, job, buffer, None, lambda _: None)
 
 
 async def _scan_columns(
-    session: Session, job: _Job, buffer: Floats, spool: Spool | None, report_reads: Callable[[Floats], None]
+    session: Session,
+    job: _ScanJob,
+    buffer: Floats,
+    spool: Spool | None,
+    report_reads: Callable[[Floats], None],
 ) -> list[SiteRead]:
     """Compute this process's share of the segments. Continue after a failure, to find the other ones."""
     index, segment_count = job.process_index, count_segments(job.value_count)
@@ -165,7 +169,7 @@ async def _scan_columns(
 
 
 class _RangeReader:
-    def __init__(self, session: Session, job: _Job, spool: Spool | None) -> None:
+    def __init__(self, session: Session, job: _ScanJob, spool: Spool | None) -> None:
         self.reads = {slot: SiteRead(slot, enrolment, []) for slot, enrolment in job.enrolments.items()}
         self._releases = job.releases
         self._spool = spool
