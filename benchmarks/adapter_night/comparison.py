@@ -51,8 +51,9 @@ def start_program(
     fleet: Sequence[AdapterSite],
     sites: Sequence[AdapterSite],
     arguments: argparse.Namespace,
+    send_times: Sequence[float] = (),
 ) -> subprocess.Popen[bytes]:
-    """Start the clients of `sites`, or if there are none, the server."""
+    """Start the clients of `sites`, or if there are none, the server of `fleet`."""
     job = UploadJob(
         server_host=server_host,
         client_hosts=[site.link.host for site in sites],
@@ -61,6 +62,7 @@ def start_program(
         dtype="float32" if system == "flower" else "int8",
         certificate_file=str(directory / "upload.pem"),
         key_file=str(directory / "upload.key"),
+        send_times=list(send_times),
         uses_bbr=system == "tcp-bbr",
         round_count=arguments.rounds,
         idle_seconds=arguments.idle_seconds,
@@ -83,19 +85,17 @@ def start_program(
 def read_rounds(process: subprocess.Popen[bytes]) -> Iterator[dict[str, Any]]:
     """Yield a server's rounds until `process` exits."""
     with process:
-        for line in process.stdout:
-            measurements = json.loads(line)
-            seconds = measurements.pop("seconds")
-            yield {
-                name: round(measure.compute_percentile(seconds, fraction), 2)
-                for name, fraction in (("p50", 0.5), ("p99_seconds", 0.99), ("max", 1))
-            } | measurements
+        yield from map(json.loads, process.stdout)
     if process.returncode:
         sys.exit(f"{process.args[2]} exited with status {process.returncode}")
 
 
 def print_measurements(system: str, measurements: dict[str, Any]) -> None:
-    print(f"{system}:", *(f"{name}={value:g}" for name, value in measurements.items()), flush=True)
+    values = {
+        name: round(measure.compute_percentile(measurements["seconds"], fraction), 2)
+        for name, fraction in (("p50", 0.5), ("p99_seconds", 0.99), ("max", 1))
+    } | {name: value for name, value in measurements.items() if name != "seconds"}
+    print(f"{system}:", *(f"{name}={value:g}" for name, value in values.items()), flush=True)
 
 
 def main() -> None:

@@ -3,9 +3,9 @@
 provision  once; then copy --dir to every machine
 start      on every machine: its inputs, links and nodes. Run again, it starts the nodes that have stopped
 night      on every machine, with the same options, as often as the budget allows
+compare    like `night`: Flower or plain TCP over the same links
 collect    on every machine: checks its sites' history, and writes its results
 report     once, on the files that `collect` wrote
-compare    on every started machine: Flower or plain TCP, whose server on the first vendor host prints times
 
 `start` enables forwarding and adds namespaces and nftables rules, which stay, so use disposable machines.
 Each site machine limits its uploads to its sites' fair share of --vendor-mbit. To alternate between two
@@ -20,9 +20,9 @@ import math
 import os
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import msgspec
@@ -56,11 +56,19 @@ class SiteMachineSetup:
 
 
 @dataclass(frozen=True)
+class ComparisonRound:
+    system: str
+    send_time: float
+    seconds: list[float]  # Of one server's sites.
+
+
+@dataclass(frozen=True)
 class MachineResults:
     fleet_site_count: int
     nights: list[AdapterNightRecord]
     roofline: Roofline | None  # This machine's compute, and the fleet's network. None without sites.
     violations: list[str]
+    rounds: list[ComparisonRound] = field(default_factory=list)
 
 
 def provision_hosts(arguments: argparse.Namespace) -> None:
@@ -147,14 +155,24 @@ def run_nights(arguments: argparse.Namespace) -> None:
 
 
 def run_comparison(arguments: argparse.Namespace) -> None:
-    machine, system = enter_machine(arguments.dir, arguments.host), arguments.system
-    server_host = load_options(arguments.dir).vendor_hosts[0]
-    if machine.sites or arguments.host == server_host:
-        process = comparison.start_program(
-            system, arguments.dir, server_host, machine.fleet, machine.sites, arguments
-        )
-        for measurements in comparison.read_rounds(process):
+    """Flower has one server. Plain TCP has one on each vendor host, as egressgate does."""
+    machine, system, directory = enter_machine(arguments.dir, arguments.host), arguments.system, arguments.dir
+    server_hosts = load_options(directory).vendor_hosts[: 3 if "tcp" in system else 1]
+    send_times = [
+        arguments.start_time + index * arguments.interval_seconds for index in range(arguments.rounds)
+    ]
+    processes = []
+    for index, server_host in enumerate(server_hosts):
+        fleet = machine.fleet[index :: len(server_hosts)]
+        if (sites := [site for site in machine.sites if site in fleet]) or arguments.host == server_host:
+            processes.append(
+                comparison.start_program(system, directory, server_host, fleet, sites, arguments, send_times)
+            )
+    for process in processes:
+        for index, measurements in enumerate(comparison.read_rounds(process)):
             comparison.print_measurements(system, measurements)
+            record = ComparisonRound(system, send_times[index], measurements["seconds"])
+            (directory / f"round-{send_times[index]:.0f}.json").write_bytes(msgspec.json.encode(record))
 
 
 def collect_results(arguments: argparse.Namespace) -> None:
@@ -171,8 +189,10 @@ def collect_results(arguments: argparse.Namespace) -> None:
         roofline = compute_roofline(machine.sites, machine.fleet, rates, core_count, vendor_mbit)
     for result in results:
         result.calls.clear()
+    round_files = sorted(arguments.dir.glob("round-*.json"))
+    rounds = [msgspec.json.decode(path.read_bytes(), type=ComparisonRound) for path in round_files]
     arguments.output.write_bytes(
-        msgspec.json.encode(MachineResults(len(machine.fleet), nights, roofline, violations))
+        msgspec.json.encode(MachineResults(len(machine.fleet), nights, roofline, violations, rounds))
     )
 
 
@@ -221,6 +241,11 @@ def report_results(arguments: argparse.Namespace) -> None:
         if (count := sum(result.delivered_count for result in record.results)) != expected_count:
             errors.append(f"night {index} has {count} delivered releases instead of {expected_count}")
     print(f"{violation_count} violations\n{format_summary(records, roofline)}")
+    round_seconds = defaultdict[tuple[float, str], list[float]](list)
+    for part in (part for machine in machines for part in machine.rounds):
+        round_seconds[part.send_time, part.system] += part.seconds
+    for (_, system), seconds in sorted(round_seconds.items()):
+        comparison.print_measurements(system, {"seconds": seconds, "site_count": len(seconds)})
     sys.exit("\n".join(errors) or 0)
 
 
@@ -250,9 +275,10 @@ def main() -> None:
     night.add_argument(
         "--kinds", nargs="+", choices=("api", "serve", "command", "faults", "zone", "slow"), default=["api"]
     )
-    night.add_argument("--start-time", type=float, required=True, help="of the first night, in POSIX seconds")
+    for step in (night, compare):
+        step.add_argument("--start-time", type=float, required=True, help="of the first, in POSIX seconds")
+        step.add_argument("--interval-seconds", type=float, default=75, help="between the start times")
     night.add_argument("--duration-seconds", type=float, default=35, help="faults then end, and checks start")
-    night.add_argument("--interval-seconds", type=float, default=75, help="between the nights' start times")
     collect.add_argument("--output", type=Path, required=True)
     collect.set_defaults(releaser_processes=None, no_auditors=False)
     report.add_argument("files", type=Path, nargs="+")

@@ -51,9 +51,9 @@ async def run_server(job: UploadJob) -> None:
 
     await asyncio.start_server(accept_client, "0.0.0.0", PORT, backlog=2 * job.site_count, limit=2**20)
     streams = [await asyncio.wait_for(clients.get(), TIMEOUT_SECONDS) for _ in range(job.site_count)]
-    for _ in range(job.round_count):
+    for round_index in range(job.round_count):
         bytes_by_decisecond.clear()
-        send_time = time.time() + job.idle_seconds
+        send_time = job.choose_send_time(round_index)
         async with asyncio.timeout(TIMEOUT_SECONDS):
             seconds = await asyncio.gather(*(receive_upload(*pair, send_time) for pair in streams))
         peak_bytes = max(

@@ -26,8 +26,16 @@ class UploadJob:
     certificate_file: str
     key_file: str
     round_count: int
+    send_times: list[float]  # Of each round, if several servers must agree on them. Otherwise empty.
     uses_bbr: bool  # Instead of the links' CUBIC.
     idle_seconds: float  # From the server's instruction to the send time that it names.
+
+    def choose_send_time(self, round_index: int) -> float:
+        if not self.send_times:
+            return time.time() + self.idle_seconds
+        if time.time() > self.send_times[round_index] - 1:
+            raise TimeoutError(f"round {round_index} was not prepared 1 s before its send time")
+        return self.send_times[round_index]
 
 
 def print_round(seconds: list[float], **measurements: float) -> None:

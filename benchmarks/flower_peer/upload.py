@@ -54,11 +54,11 @@ class TimedUpload(FedAvg):
             fraction_evaluate=0,
             initial_parameters=ndarrays_to_parameters([]),
         )
-        self.idle_seconds = job.idle_seconds
+        self.send_times = map(job.choose_send_time, range(job.round_count))  # Evaluated at each round.
 
     def configure_fit(self, *arguments: Any, **options: Any) -> Any:
         instructions = super().configure_fit(*arguments, **options)  # Blocks until every client connects.
-        self.send_time, self.initial_cpu_seconds = time.time() + self.idle_seconds, time.process_time()
+        self.send_time, self.initial_cpu_seconds = next(self.send_times), time.process_time()
         instruction = FitIns(ndarrays_to_parameters([]), {"send_time": self.send_time})
         return [(TimedProxy(proxy), instruction) for proxy, _ in instructions]
 
