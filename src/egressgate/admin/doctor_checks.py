@@ -27,7 +27,6 @@ from egressgate.transport.error_body import decode_error
 from egressgate.transport.http_client import PooledHttpClient, create_outbound_client
 from egressgate.transport.http_connector import parse_route
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.pinned_client import PinnedHttpClient
 from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.rpc import Call
 from egressgate.transport.timing import MAX_CALL_SECONDS
@@ -186,11 +185,9 @@ async def check_outbound(config: OutboundConfig, is_standard_by_url: Mapping[str
         return [Check("outbound", url, status, detail), check_clock(url, response)]
 
     async def probe_address(url: str, address: SocketAddress) -> list[Check]:
-        client = PinnedHttpClient(config, address)
-        try:
+        async with create_outbound_client(config) as client:
+            client.pin_address(address)
             return await probe_server(client, url)
-        finally:
-            client.close_connections()
 
     async def check_server(http: PooledHttpClient, url: str) -> list[Check]:
         addresses: list[SocketAddress] = []

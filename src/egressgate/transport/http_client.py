@@ -9,6 +9,7 @@ import math
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from dataclasses import replace
 from functools import partial
 
 from egressgate.errors import AuthorizationError, InputError, ServerCertificateError, UnavailableError
@@ -21,6 +22,7 @@ from egressgate.transport.http_connection import ClientConnection
 from egressgate.transport.http_connector import Connector, parse_route
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Request, RequestMonitor, Response, StaleConnectionError
+from egressgate.transport.resolver import PinnedResolver, SocketAddress
 from egressgate.transport.rpc import is_chunk_path
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import ReloadableContext, create_client_context, create_outbound_context
@@ -137,6 +139,10 @@ class PooledHttpClient:
             cause = error.strerror or str(error) or type(error).__name__
             raise UnavailableError(f"the connection to {base_url} failed: {cause}") from None
         connection.transport.abort()
+
+    def pin_address(self, address: SocketAddress) -> None:
+        """Connect only to `address`. Call it before any request. Certificates must still name each host."""
+        self._connector = replace(self._connector, resolver=PinnedResolver(address))
 
     def close_connections(self) -> None:
         for pool in self._pools.values():

@@ -69,6 +69,17 @@ class Resolver:
         return lookup
 
 
+class PinnedResolver(Resolver):
+    """Resolves every host to `address`."""
+
+    def __init__(self, address: SocketAddress) -> None:
+        super().__init__()
+        self._address = address
+
+    async def resolve_host(self, host: str, port: int, wait_seconds: float = 0) -> list[SocketAddress]:
+        return [self._address]
+
+
 def look_up_host(host: str, port: int, flags: int = 0) -> list[SocketAddress]:
     """Return the addresses in the resolver's order, with their families interleaved (RFC 8305, section 4)."""
     try:
