@@ -40,6 +40,7 @@ def test_outbound_entries_are_the_same_for_empty_tiny_zero_malformed_and_large_i
 
     scenario.wait_for_delivery()
     scenario.proxy.interceptors.append(capture_leaves)
+    replay_digests: list[str] = []
     shapes, plan = [], scenario.loop.run_task(clients.releaser.fetch_plan())
     # The attended path refuses the malformed input, which is the last.
     for rows, is_unattended in [*((rows, False) for rows in inputs[:-1]), *((rows, True) for rows in inputs)]:
@@ -54,8 +55,15 @@ def test_outbound_entries_are_the_same_for_empty_tiny_zero_malformed_and_large_i
         scenario.recorder.record_release(invoked_at, msgspec.to_builtins(report))
         assert get_statuses(report) == {"delivered"}
         entries = [(decode_canonical(entry, ReleaseEntry), len(payload)) for entry, payload in leaves.items()]
-        variable_fields = {"time": 0, "window": None, "payload_sha256": None}
+        variable_fields = {"time": 0, "window": None, "payload_sha256": None, "replay_sha256": None}
+        replay_digests += [entry.replay_sha256 for entry, _ in entries]
         shapes.append([(msgspec.structs.replace(entry, **variable_fields), size) for entry, size in entries])
         leaves.clear()
     assert len(shapes[0]) == 40 and all(shape == shapes[0] for shape in shapes)
+    # Equal inputs repeat no digest, and no bit is constant for an input (by chance: below 1 in 10^8).
+    # unit/gate/test_format_4_gate.py fixes the gate's randomness, and finds equal digests for other totals.
+    assert len(set(replay_digests)) == 40 * len(shapes)
+    for start in range(0, len(replay_digests), 40):
+        numbers = [int(digest, 16) for digest in replay_digests[start : start + 40]]
+        assert all({number >> bit & 1 for number in numbers} == {0, 1} for bit in range(256))
     scenario.verify_history()

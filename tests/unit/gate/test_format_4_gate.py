@@ -1,5 +1,6 @@
 """What a gate adds to its releases in log format 4, and what it refuses there."""
 
+import struct
 from unittest import mock
 
 import msgspec
@@ -20,6 +21,28 @@ async def test_each_release_has_its_own_replay_digest_after_the_activation(site:
     outcomes = await site.release_window(1) + await site.release_window(0)
     assert list_statuses(outcomes) == ["delivered"] * 4
     assert len({msgspec.json.decode(outcome.entry)["replay_sha256"] for outcome in outcomes}) == 4
+
+
+def test_replay_digests_depend_on_the_random_source_and_not_on_the_totals() -> None:
+    def release_totals(random_seed: int, total: int) -> list[dict[str, str]]:
+        entries = []
+
+        @simulate_site(log_format=4)
+        async def run_release(site: SimulatedSite) -> None:
+            site.find_leader().program.log.environment.random.seed(random_seed)
+            charges = site.schedule.charges
+            totals = {name: struct.pack("<q", total) * charge.value_count for name, charge in charges.items()}
+            entries.extend(
+                msgspec.json.decode(each.entry) for each in await site.release_window(totals=totals)
+            )
+
+        run_release()
+        return entries
+
+    runs = [release_totals(1, 0), release_totals(1, 1), release_totals(1, -(2**50)), release_totals(2, 0)]
+    digests = [[entry["replay_sha256"] for entry in entries] for entries in runs]
+    assert len({entry["payload_sha256"] for entries in runs for entry in entries}) == 8
+    assert digests[0] == digests[1] == digests[2] and set(digests[0]).isdisjoint(digests[3])
 
 
 @simulate_site(log_format=3)
