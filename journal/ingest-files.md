@@ -1,0 +1,73 @@
+# Payload files through a shard's workers
+
+**Problem.** For each request of up to 512 KiB, a replica's only process verified a signature, read a majority's state, decoded the leaf's record, hashed the bytes three times, and sent them to both peers. Each peer hashed the file once more.
+All replicas together stored 9 to 12 payload MB for each CPU second with files of 1 MB, and 27 with files of 16 MB. The targets are 50 and 80. [ingest-processes](ingest-processes.md) covers the processes, and this entry what they do.
+
+## Who may write what
+
+A worker can be paused between any two steps, and resume after an erasure.
+
+| Option | Result |
+| --- | --- |
+| A worker creates the file, deletes what was refused, and the removal repeats | A worker that resumes and then dies leaves erased bytes until the next pass, after the shard has signed that they are gone. With one shared partial file, a stale worker could also delete a newer upload |
+| One part file for each request, as in an object store | No shared file, but backups, repair and the files of 0.6.0 would all need a second layout |
+| **Only the state process creates, renames and deletes; a worker opens without `O_CREAT`** | A late write fails, reaches an unlinked file, or repeats verified bytes. Nothing needs deleting or repeating |
+
+An upload's ID lasts as long as one partial file, so a write to a deleted file cannot count for its successor. The `shard-erasure` simulator catches a worker that creates files within 12 seeds.
+A worker does not rename the file either: a paused one could give a later, incomplete file the final name.
+
+An object store cannot make a write conditional on the state process, so its implementation of `shard/payload_stores.py` needs the first row. It also needs these additions, and no other call:
+
+- `WriteGrant` and `ReadGrant` name the objects, whose keys have the windows.
+- `accept_chunks` puts the range on a majority's record log, and `has_file` reads that fact. A grant then lists no member to forward to.
+- A worker on another machine makes the same calls over mutual TLS, with timeouts. It can have an error reply signed, but no receipt.
+
+## Copies
+
+The gate's worker forwards each range to both peers, and answers once a majority has it. What follows was found while making each byte cross between replicas once.
+
+| Cause of repeated bytes | Rule |
+| --- | --- |
+| A receipt's exchange of sizes told the slower peer that it lacked the file, so it fetched what was already queued for it. 0.6.0 did the same after 1 s | A replica first asks its peers which forwards are pending. A worker's report expires after 5 s |
+| One peer finished a file before the gate's own replica had written it, so no forward was reported yet. With 24 sites of 16 MB, up to 15% of the files' bytes were fetched again | An upload counts as pending for 1 s after its last step |
+| On a full link, all forwards shared it and could expire together, and the uploads were slowed for only 1 s. This was found by reading the code | Each worker queues forwards behind 16 MiB in flight, and an upload waits as long as that queue advances |
+| The scrub searched the peers for every missing file, also during its upload | It skips a site that has written in the last 5 s |
+
+A member that is 32 MiB behind is skipped, and fetches the rest through its workers. It takes first the site that has most recently asked for a receipt, because a gate stops asking once it has one.
+Putting waiting uploads first in the forwarding queue was rejected: one range could then reach only one peer, and the next only the other, so that neither has the file.
+
+With one replica stopped for 75% of the time, the replicas exchanged 2.00 to 2.15 copies of 1 MB files, and 2.00 to 2.02 of 16 MB files, in three rounds each. The least possible is 2.
+In 0.6.0, every change of any site's files also woke every request that waited for a receipt. The signal is now for one site.
+
+## CPU time
+
+`python -m benchmarks.vendor_load night`, with 39 small releases beside each file. CPU time is that of all replicas until all three have every file, and omits each run's first round.
+These rows were measured on a machine with a load average of 30 to 40, with one request for each 8 MiB. Each pair ran in turn.
+
+| Change | Files | State processes, ms a site | Workers, ms a site | MB for each CPU second |
+| --- | --- | --- | --- | --- |
+| Buffered writes | 1.08 MB | 14 to 16 | 21 to 22 | 29 to 31 |
+| `O_DIRECT` | | 15 | 15 to 17 | 34 to 37 |
+| Buffered writes | 16.2 MB | 36 to 39 | 254 to 303 | 48 to 56 |
+| `O_DIRECT` | | 35 to 38 | 194 to 220 | 64 to 70 |
+| The state process creates, syncs the file and syncs its name, in three thread calls | 1.08 MB | 14 to 17 | 15 to 19 | 31 to 37 |
+| It creates inline, and a worker syncs a whole file with its write | | 12 to 14 | 16 to 19 | 35 to 40 |
+
+Without files, a site costs the state processes 4.3 to 5.3 ms. So a file of 1 MB costs each replica's state process about 2.5 ms, which is not yet small: two calls from a worker, a creation, a rename, a directory sync, and three more rounds between replicas.
+Its profile is flat.
+
+**What stands in the way at 1 MB.** The target allows 21.7 ms for a site. Under `cProfile`, TLS, its copies and the two hashes took 13 ms in the workers. Three writes take about 2.5 ms, and the entries 4.5 ms, which leaves under 2 ms for everything else.
+The request's signature covers a hash of the whole body, so every byte is hashed twice. A signature over the chunk digests would save 1.1 ms for each MB, but changes the protocol.
+
+Not done, for an estimated 2% of the CPU time: granting from the delivery's confirmed state, without another majority round. It would add cached state to a trust decision.
+
+## Wrong guesses
+
+- A microbenchmark showed `O_DIRECT` gaining nothing at 8 MiB, so the first version used buffered writes. It reused freed pages. Under a real night, allocating page cache was half of the workers' time.
+- Checking a partial file's size looked free. It made each site's first upload sync two directories on the event loop, as only a restart should.
+- A replica without space refused a copy only after it had asked its peers. Its repair loop then always found a copy running, so it never became ready.
+- A delay was expected to bound a site that repeats chunks. With many connections it does not, so such a site now loses its grant and is refused.
+
+## Left as it is
+
+A probe lists the chunks that a peer is still forwarding, unless a copy of the whole file is advancing. Waiting for them would save some bytes after a gate changes replicas, but would tie that gate to the slow replica that it has just left.
