@@ -146,12 +146,12 @@ def test_backup_restores_a_departed_sites_releases_until_they_are_erased(cluster
         wait_until(lambda: cluster.read_metrics(SHARD)["shard_compactions_total"])
         wait_until(lambda: site_names.isdisjoint(path.name for path in list_payload_files(shard)))
 
-    def erase_before_copy(archive, directory, file_names):
+    def erase_before_copy(archive, directory, contents, file_names):
         monkeypatch.undo()
         file_names = list(file_names)
         cluster.run_as("operator", "vendor", "remove-site", SITE, "--erase")
         wait_for_erasure()
-        return writer._copy_payload_files(archive, directory, file_names)
+        return writer._copy_payload_files(archive, directory, contents, file_names)
 
     monkeypatch.setattr(writer, "_copy_payload_files", erase_before_copy)
     summary = writer.write_backup(shard.config_file, tmp_path / "erased.tar", 60)
