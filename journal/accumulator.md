@@ -1,0 +1,98 @@
+# The accumulator
+
+## The problem
+
+A rank-16 LoRA of Llama-3-8B has 41,943,040 values, so one bfloat16 gradient has 84 MB, and 20,000 contracts would write 1.7 TB a day.
+The targets were 11 contracts a second from four trainers over TLS on four cores, in 1.2 GiB, a flush within 1 s, and 1 GB of disk for a day.
+[The manual](../docs/accumulator.md) describes the result, and [Performance](../docs/performance.md#the-accumulator) has its figures.
+The figures of this page are from a busy 32-core AMD EPYC virtual machine with OpenSSL 3.0, unless they say otherwise, so CPU times are more reliable than rates.
+
+## What a client is promised
+
+**A unit's record is its keyed hash and a random ID of its row.** A client keeps the record of each unit that it was told counts. Whenever the accumulator loads a sum
+again, for any reason, the sum gets a new ID, and the client sends its records to learn which are lost. One mechanism thus covers a restart, a second accumulator, a seal, an eviction and a new plan.
+
+| Option | Why not |
+| --- | --- |
+| A session that ends with the connection | A restart after a flush, or an idle timeout, would be an error although nothing is lost |
+| An ID of the sum alone | A client whose rows another client had flushed before a crash, or before the seal, would be told that they are lost |
+| The unit's hash without a row ID | After a crash, another trainer's row of that unit would pass for the client's own. A repeated request could not return True either |
+
+The client refuses to flush until each lost unit has been named again. Otherwise a trainer that only retries the failed call would get a flush that covers less than it was told.
+
+## The summed part
+
+It is signed, not authenticated by a MAC, so the releaser and an auditor need no secret. The index has a digest of each 4 MiB, which threads compute during the write.
+It comes last, so that the totals start at offset 0 and can be written with `O_DIRECT`.
+
+A local replacement needs a comparison, and a lock would let a paused process block the seal. So a writer stages its file, deletes the other staged files of that part, compares, and renames, as `LocalDay` does for markers.
+
+In a store, an upload can arrive after the seal has listed the earlier version. Three designs were considered:
+
+| Option | Result |
+| --- | --- |
+| A new name for each version | The seal would have to choose between versions, and a deletion can race its listing |
+| The releaser accepts a signed successor of the listed part | A sealed day could change after its release, and the late flush could neither be confirmed nor refused |
+| **Undo the upload, as `OutcomeWriter` does** | The last part waits in `TMPDIR`. A crash before the undoing holds the day back until `outcomes seal`, as for any part |
+
+The first version compared every unit setting of the part with the releaser's. A site that adds a `unit_pattern` for its main table's exporter would then have sent a day of noise, so another pattern is only a warning.
+Another `unit_type` or `unit_matching`, or a missing register, can break the privacy bound, and still empties the query.
+
+## Receiving
+
+The nodes' HTTP server has one core and buffers whole bodies. At 1.1 CPU ms for each MB it could not exceed 11 rows a second, so the first version had a thread for each connection.
+**The guess that `ssl` releases the GIL, and that threads therefore scale, was wrong.** It releases it for each record of 16 KiB, and each collision costs a futex wake-up: a quarter of the profile was in the scheduler.
+
+CPU ms for each 88 MB in a server that only receives, over two to four runs:
+
+| Receiving loop | One thread | Four threads, busy machine | Four threads, four idle cores |
+| --- | --- | --- | --- |
+| `BufferedReader.readinto` | 114-130 | 233-245 | 303-343 |
+| `SSLSocket.read` | | 176-197 | 268-269 |
+| The private `_sslobj.read` | 112-116 | 180-205 | 254-270 |
+| `read` with `SO_RCVLOWAT` | | 177-185 | 261-268 |
+| `read`, and a sender with `TCP_CORK` | | 211-220 | 257-301 |
+| `MemoryBIO` with reads of 256 KiB | 101 | 229-234 | |
+
+No loop passed 11 rows a second, and more real parallelism made each worse. A native loop would need the private `SSL *` of Python's socket.
+So each connection now has a forked relay, which ends TLS and HTTP, and passes the body over a Unix socket. The accumulator reads a whole row in one `MSG_WAITALL`.
+Shared memory would save that copy, but has no huge pages by default, and needs a protocol for lending buffers.
+
+| Change, by itself | Contracts a second | CPU ms for each |
+| --- | --- | --- |
+| First version (b18719e9) | 7.5-9.6 | 209-224 |
+| The tight loop of `read` | 8.6-11.8 | 155-200 |
+| Relays | 17.4 | 174, with the relays |
+
+A row is answered once its norm is known, and is added while its trainer computes the next. Rows that wait by then share one pass over the totals.
+
+## The flush
+
+Seconds to write, sync and rename 336 MB, over four to eight runs:
+
+| Method | Seconds | CPU seconds |
+| --- | --- | --- |
+| Buffered | 0.24-1.71 | 0.11-1.00 |
+| Buffered, with `POSIX_FADV_DONTNEED` after each 16 MiB | 0.23-0.39 | 0.14-0.33 |
+| `O_DIRECT` through a buffer of 2 MiB | 0.47-0.95 | 0.14-0.17 |
+| **`O_DIRECT` from the totals** | 0.14-0.47 | 0.00-0.02 |
+
+Additions wait for that write, which saves a second copy of the totals. **A flush to MinIO on the same machine takes 2.0 to 2.5 s, and misses the target.** A conditional write is one request, which MinIO hashes and
+writes on one core. Storing int32 blocks where they fit would halve it, and was not built.
+
+## Reading gradient files
+
+Each thread had its own totals, a row and a unit's sums, or 24 bytes for each value. So the default limit allowed one thread at 42 million values, which took 13 times as long as hashing the files.
+
+If that memory does not fit every thread, they now share one array. A thread streams a unit once for its digest and its norm, through a buffer of 256 KiB. Eight measured units then share one pass over the totals,
+which reads them again from the page cache, in stripes that any thread may take. That second read is not hashed; the file's version is compared after each stripe instead.
+Rows that must be loaded, such as those of a store or of Parquet, still need 16 bytes for each value, and as many threads load as the limit allows.
+
+| float32 input | CPU time over that of hashing | Peak, MiB |
+| --- | --- | --- |
+| 32 units of 41,943,040 values | 1.5 | 474 |
+| 8 such units of two rows each, whose digest then needs a third read | 2.0 | Not measured |
+| 400 units of 3,000,000 values | 1.4 | 177 |
+
+For the second input, `benchmarks.wide_vectors` reports a difference from NumPy: 46 values differ by one grid unit, where it allows 35. NumPy adds the squares in another order.
+The totals equal those of the kernel on one thread.
