@@ -56,7 +56,7 @@ def test_units_that_share_passes_have_the_totals_of_the_plain_kernel() -> None:
     vectors, payload = create_vectors(11), PayloadBuffer(8 * LENGTH)
     units = [measure_vector(LoadedVector(LENGTH, vector.dtype.char, vector.data)) for vector in vectors]
     with ThreadPoolExecutor(3) as executor:
-        ColumnTotals(payload.view, 1).add_units(units, executor)
+        ColumnTotals(payload.view, 1, executor).add_units(units)
     expected_totals = bytearray(8 * LENGTH)
     for vector in vectors:
         add_clipped_vector(expected_totals, vector.astype(float).data, "d", 1, True)

@@ -146,8 +146,8 @@ class RunningSum:
                 units.append(values)
             self._diagnostics[digest] = _add_diagnostics(self._diagnostics[digest], diagnostics)
         if units:
-            ColumnTotals(self._totals[digest], self.plan.queries[digest].clip_norm).add_units(
-                units, self._executor
+            ColumnTotals(self._totals[digest], self.plan.queries[digest].clip_norm, self._executor).add_units(
+                units
             )
 
 

@@ -6,8 +6,11 @@ becomes the text that a CSV file would hold, so no row can change how another is
 
 import json
 import re
+from array import array
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
+from itertools import accumulate
+from typing import cast
 
 import pyarrow as pa
 
@@ -234,4 +237,10 @@ def _replace_cells(
 
 
 def _format_cells(cells: pa.Array, format_value: Callable[[str], bytes | None]) -> pa.Array:
-    return pa.array(list(map(format_value, cells.to_pylist())), pa.large_binary()).view(pa.large_string())
+    texts = list(map(format_value, cells.to_pylist()))
+    if None in texts:
+        return pa.array(texts, pa.large_binary()).view(pa.large_string())
+    # `pa.array` imports pandas if that is installed, which takes 0.3 s.
+    present_texts = cast(list[bytes], texts)
+    offsets = array("q", accumulate(map(len, present_texts), initial=0))
+    return build_text_array(offsets.tobytes(), b"".join(present_texts))

@@ -55,63 +55,64 @@ class _ColumnPass:
 
 
 class ColumnTotals:
-    """Any thread may call its methods. After an error, `values` is undefined."""
+    """Any thread may call it, and idle ones of `executor` help. After an error, `values` is undefined."""
 
-    def __init__(self, values: memoryview, clip_norm: float) -> None:
-        self._values, self._clip_norm, self._size = values, clip_norm, values.nbytes // 8
+    def __init__(self, values: memoryview, clip_norm: float, executor: Executor) -> None:
+        self._values, self._clip_norm, self._executor = values, clip_norm, executor
+        self._size = values.nbytes // 8
         stripe_size = max(_MIN_STRIPE_VALUE_COUNT, math.ceil(self._size / _MAX_STRIPE_COUNT / 1024) * 1024)
         self._stripe_starts = range(0, self._size, stripe_size)
         self._stripe_locks = {start: threading.Lock() for start in self._stripe_starts}
-        self._lock = threading.Lock()  # It guards the next two fields, and those of every pass.
+        self._lock = threading.Lock()  # It guards the next three fields, and those of every pass.
         self._deferred_units: list[MeasuredUnit] = []
+        self._deferred_passes: list[Future[None]] = []
         self._queued_stripes = deque[tuple[_ColumnPass, int]]()
 
-    def add_units(self, units: Sequence[MeasuredUnit], executor: Executor | None = None) -> None:
-        """Return once `units` are added. The threads of `executor` take stripes too."""
+    def add_units(self, units: Sequence[MeasuredUnit]) -> None:
+        """Return once `units` are added."""
         for unit in units:
             if not math.isfinite(unit.norm):
-                with (
-                    self._lock_all_stripes()
-                ):  # The kernel scales in place, and other queries may read a row.
-                    add_clipped_vector(
-                        self._values, bytearray(_load_unit(unit).data), "d", self._clip_norm, True
-                    )
+                data = bytearray(_load_unit(unit).data)  # The kernel scales it in place.
+                with self._lock_all_stripes():
+                    add_clipped_vector(self._values, data, "d", self._clip_norm, True)
         units = [unit for unit in units if math.isfinite(unit.norm)]
         starts = range(0, len(units), _MAX_PASS_UNIT_COUNT)
         with self._lock:
             passes = [self._queue_pass(units[start : start + _MAX_PASS_UNIT_COUNT]) for start in starts]
-        if executor is not None and passes:
-            for _ in range(min(len(self._stripe_starts), _MAX_THREAD_COUNT) - 1):
-                executor.submit(self._add_queued_stripes)
-        self._add_queued_stripes()
-        for column_pass in passes:
-            column_pass.completion.result()
+        self._finish_passes(passes)
 
     def defer_unit(self, unit: MeasuredUnit) -> None:
         """Let a unit in files wait for others, or for `add_deferred_units`. Then take any queued stripes."""
         with self._lock:
-            if self._deferred_units and len(unit.rows) + self._count_deferred_rows() > _MAX_PASS_ROW_COUNT:
-                self._queue_pass(self._take_deferred_units())
+            if len(unit.rows) + sum(len(other.rows) for other in self._deferred_units) > _MAX_PASS_ROW_COUNT:
+                self._queue_deferred_units()
             self._deferred_units.append(unit)
             if len(self._deferred_units) == _MAX_PASS_UNIT_COUNT:
-                self._queue_pass(self._take_deferred_units())
+                self._queue_deferred_units()
         self._add_queued_stripes()
 
-    def add_deferred_units(self, executor: Executor) -> None:
-        """Every call of `defer_unit` must have returned."""
-        self.add_units(self._take_deferred_units(), executor)
+    def add_deferred_units(self) -> None:
+        """Return once all are added. Every call of `defer_unit` must have returned."""
+        with self._lock:
+            self._queue_deferred_units()
+        self._finish_passes(self._deferred_passes)
 
-    def _count_deferred_rows(self) -> int:
-        return sum(len(unit.rows) for unit in self._deferred_units)
+    def _finish_passes(self, passes: list[Future[None]]) -> None:
+        self._add_queued_stripes()
+        for completion in passes:
+            completion.result()
 
-    def _take_deferred_units(self) -> list[MeasuredUnit]:
-        units, self._deferred_units = self._deferred_units, []
-        return units
+    def _queue_deferred_units(self) -> None:
+        if self._deferred_units:
+            self._deferred_passes.append(self._queue_pass(self._deferred_units))
+            self._deferred_units = []
 
-    def _queue_pass(self, units: Sequence[MeasuredUnit]) -> _ColumnPass:
+    def _queue_pass(self, units: Sequence[MeasuredUnit]) -> Future[None]:
         column_pass = _ColumnPass(units, self._clip_norm, len(self._stripe_starts))
         self._queued_stripes.extend((column_pass, start) for start in self._stripe_starts)
-        return column_pass
+        for _ in range(min(len(self._stripe_starts), _MAX_THREAD_COUNT) - 1):
+            self._executor.submit(self._add_queued_stripes)
+        return column_pass.completion
 
     def _add_queued_stripes(self) -> None:
         """An error reaches both this thread and any that waits for the pass."""

@@ -148,9 +148,9 @@ class _PartialTotals:
 class _SharedTotals:
     """A query's only totals. A unit in local files needs no memory: one read measures it, and one adds it."""
 
-    def __init__(self, query: Query) -> None:
+    def __init__(self, query: Query, executor: ThreadPoolExecutor) -> None:
         self.payload = PayloadBuffer(8 * query.size)
-        self.columns = ColumnTotals(self.payload.view, query.clip_norm)
+        self.columns = ColumnTotals(self.payload.view, query.clip_norm, executor)
         self._lock = threading.Lock()  # It guards the counts.
         self.non_finite_count = self.clipped_unit_count = 0
 
@@ -206,14 +206,17 @@ class UnitClipper:
     ) -> None:
         self.executor = ThreadPoolExecutor(thread_count, "clipper")
         self._verified_paths, self._cancellation = verified_paths, cancellation
-        self._part_digests, self._max_task_count = part_digests, thread_count
+        # The task of a hashed part holds no rows. Queued early, the last ones precede the stripes of columns.
+        self._part_digests, self._max_task_count = part_digests, thread_count * (2 if part_digests else 1)
         self._tasks: deque[Future[None]] = deque()
         self._pending_units, self._pending_value_count = list[UnitSum](), 0
         self._pending_part: OutcomeFile | None = None
         self._started_paths: set[str] = set()
         self._has_ended = threading.Event()
         is_shared, self._slots = slot_count < thread_count, threading.Semaphore(slot_count)
-        self._shared_totals = {query.name: _SharedTotals(query) for query in queries if is_shared}
+        self._shared_totals = {
+            query.name: _SharedTotals(query, self.executor) for query in queries if is_shared
+        }
         self._totals = [
             {query.name: _PartialTotals(query) for query in queries}
             for _ in range(0 if is_shared else thread_count)
@@ -272,7 +275,7 @@ class UnitClipper:
     def take_totals(self, query: Query) -> WideTotals:
         self.wait_for_tasks()
         if (shared := self._shared_totals.pop(query.name, None)) is not None:
-            shared.columns.add_deferred_units(self.executor)
+            shared.columns.add_deferred_units()
             skipped_counts = Counter({RowStatus.NON_FINITE: shared.non_finite_count})
             return WideTotals(shared.payload.take_bytes(), skipped_counts, shared.clipped_unit_count)
         first, *others = parts = [totals.pop(query.name) for totals in self._totals]
