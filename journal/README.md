@@ -195,6 +195,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
 - [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost a fleet's night
 - [wide-payloads](wide-payloads.md): The path of a wide payload
+- [accumulator](accumulator.md): The accumulator, its summed part, and threads that share one array of totals
 - [vendor-credential-tests](vendor-credential-tests.md): An independent test of the vendor's credential changes
 - [vendor-credentials](vendor-credentials.md): The vendor's credentials are revoked in the model log's roster chain
 - [stop-check](stop-check.md): The running node answers `node check-stop`
