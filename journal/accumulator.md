@@ -64,6 +64,10 @@ Shared memory would save that copy, but has no huge pages by default, and needs 
 | The tight loop of `read` | 8.6-11.8 | 155-200 |
 | Relays | 17.4 | 174, with the relays |
 
+On a quiet machine, in three alternating runs, the first version did only 4.8-5.8 contracts a second at 329-372 CPU ms, and the relays 19.0-21.0 at 177-193. So the busy machine had hidden most of the problem.
+With the trainers on the accumulator's own four cores, the busy machine did 13.2. What remains is about 100 ms of TLS, 45 of clipping and 30 for the Unix socket, so four cores could reach about 27 without that copy.
+Rows of 110,592 values or fewer are limited to about 500 a second by 1.7 ms of Python for each, as measured before the relays.
+
 A row is answered once its norm is known, and is added while its trainer computes the next. Rows that wait by then share one pass over the totals.
 
 ## The flush
@@ -93,6 +97,16 @@ Rows that must be loaded, such as those of a store or of Parquet, still need 16 
 | 32 units of 41,943,040 values | 1.5 | 474 |
 | 8 such units of two rows each, whose digest then needs a third read | 2.0 | Not measured |
 | 400 units of 3,000,000 values | 1.4 | 177 |
+
+On eight quiet cores the first input still took 1.38-1.48 s, or 2.7 times its hashing. A timeline of the threads showed three causes:
+
+| Change | Gain, of about 1.45 s |
+| --- | --- |
+| Units are converted without `pa.array`, which imports pandas if that is installed | 0.22-0.30 s |
+| Idle threads take stripes. The thread that queued the last pass had added it alone | 0.1-0.2 s, within the noise of single runs |
+| Twice as many parts are queued, so that the last ones precede those stripes | About 0.1 s |
+
+Taking stripes before a unit instead of after it gained nothing: the thread with the last unit then took them alone.
 
 For the second input, `benchmarks.wide_vectors` reports a difference from NumPy: 46 values differ by one grid unit, where it allows 35. NumPy adds the squares in another order.
 The totals equal those of the kernel on one thread.
