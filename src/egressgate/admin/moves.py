@@ -258,7 +258,8 @@ def _edit_node_configs(
     editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout
 ) -> None:
     for node in organisation.layout.list_nodes():
-        if not (path := organisation.get_config_file(node)).exists():
+        # An accumulator has no peers. `_edit_site_clients` edits its `gate_urls`.
+        if node.role == "accumulator" or not (path := organisation.get_config_file(node)).exists():
             continue
         document = editor.open_document(path, _CONFIG_TYPES[node.role])
         if new.group is not None and node.group == new.group:
