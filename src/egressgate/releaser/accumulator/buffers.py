@@ -19,7 +19,8 @@ class BufferPool:
     def acquire_buffer(self, size_bytes: int, limit_bytes: int) -> tuple[memoryview, Callable[[], None]]:
         """Return a buffer and the function that releases it, once all buffers fit `limit_bytes`.
 
-        One buffer always fits. A buffer is held for at most an upload and a snapshot, which bounds the wait.
+        Two buffers always fit, so that one stalled upload blocks no other. A buffer is held for at most an
+        upload and a snapshot, which bounds the wait.
         """
 
         def release_buffer() -> None:
@@ -29,10 +30,9 @@ class BufferPool:
                 self._condition.notify_all()
 
         capacity_bytes = max(size_bytes, _MIN_BUFFER_SIZE_BYTES)
+        limit_bytes = max(limit_bytes, 2 * capacity_bytes)
         with self._condition:
-            self._condition.wait_for(
-                lambda: not self._used_size_bytes or self._used_size_bytes + capacity_bytes <= limit_bytes
-            )
+            self._condition.wait_for(lambda: self._used_size_bytes + capacity_bytes <= limit_bytes)
             sizes = [len(idle_buffer) for idle_buffer in self._idle_buffers]
             if capacity_bytes in sizes:
                 buffer = self._idle_buffers.pop(sizes.index(capacity_bytes))
