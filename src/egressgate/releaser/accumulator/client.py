@@ -14,9 +14,9 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.accumulator import messages
 from egressgate.releaser.accumulator.config import TrainerConfig
 from egressgate.releaser.accumulator.connection import TrainerConnection
-from egressgate.releaser.accumulator.messages import MAX_REQUEST_UNIT_COUNT, OpenReply, UnitsReply
+from egressgate.releaser.accumulator.messages import MAX_REQUEST_UNIT_COUNT, OpenReply, UnitsReply, UnitStatus
 from egressgate.releaser.parts.row_encoding import encode_row
-from egressgate.releaser.parts.summed_format import ROW_ID_SIZE_BYTES, UNIT_HASH_SIZE_BYTES
+from egressgate.releaser.parts.summed_format import ROW_ID_SIZE_BYTES
 from egressgate.releaser.parts.tensor_format import EncodedCell
 from egressgate.releaser.sources.table_paths import normalize_table_name
 from egressgate.transport.config import load_config
@@ -58,8 +58,8 @@ class AccumulatorClient:
         self._connection = TrainerConnection(load_config(Path(config_file), TrainerConfig), timeout_seconds)
         self._lock = threading.RLock()  # It guards the connection and the fields below.
         self._sum: OpenReply | None = None
-        self._records: dict[bytes, bytes] = {}  # By hash, of each unit that the caller was told counts.
-        self._lost_hashes: set[bytes] = set()  # Of those that no longer do, and that it has not named since.
+        self._records: dict[bytes, bytes] = {}  # By unit ID, of each unit that the caller was told counts.
+        self._lost_ids: set[bytes] = set()  # Of those that no longer do, and that it has not named since.
         self._needs_flush = False
         self._has_failed = False  # The last call raised UnavailableError, so the caller starts again anyway.
 
@@ -83,11 +83,11 @@ class AccumulatorClient:
         missing_units: list[Item] = []
         with self._lock_call() as has_failed:
             for batch in _divide_items(units, _FIND_BATCH_UNIT_COUNT):
-                records = self._fetch_records(batch, reports_loss=not has_failed)
+                statuses = self._fetch_statuses(batch, reports_loss=not has_failed)
                 missing_units += (
                     unit
-                    for unit, record in zip(batch, records, strict=True)
-                    if not self._store_record(record)
+                    for unit, status in zip(batch, statuses, strict=True)
+                    if not self._store_status(status)
                 )
                 has_failed = False
         return missing_units
@@ -115,9 +115,9 @@ class AccumulatorClient:
             raise InputError(f"row must be a mapping from column names to cells, not {type(row).__name__}")
         row_id = os.urandom(ROW_ID_SIZE_BYTES)
         with self._lock_call():
-            [record] = self._call_sum(send_row).unit_records
-            self._store_record(record)
-        return record.endswith(row_id)
+            [status] = self._call_sum(send_row).units
+            self._store_status(status)
+        return status.record is not None and status.record.endswith(row_id)
 
     def flush(self) -> None:
         """Make every unit durable that this client was told counts, so that the sealed day will have it.
@@ -133,7 +133,7 @@ class AccumulatorClient:
             if self._needs_flush:
                 self._call_sum(send_flush)
                 self._needs_flush = False
-            if self._lost_hashes:
+            if self._lost_ids:
                 raise self._build_loss_error()
 
     @contextmanager
@@ -147,20 +147,20 @@ class AccumulatorClient:
                 self._has_failed = True
                 raise
 
-    def _fetch_records(self, units: list[Item], reports_loss: bool) -> list[bytes]:
+    def _fetch_statuses(self, units: list[Item], reports_loss: bool) -> list[UnitStatus]:
         def send_units(opened_sum: OpenReply) -> UnitsReply:
             request = messages.FindUnitsRequest(sum_id=opened_sum.sum_id, lines=lines)
             return self._connection.call_endpoint(messages.FIND_UNITS_PATH, request, UnitsReply)
 
         lines = [encode_row({"unit": unit}) for unit in units]
-        return self._call_sum(send_units, reports_loss).unit_records
+        return self._call_sum(send_units, reports_loss).units
 
-    def _store_record(self, record: bytes) -> bool:
+    def _store_status(self, status: UnitStatus) -> bool:
         """Note what the caller is told of a unit, and return whether it counts."""
-        self._lost_hashes.discard(unit_hash := record[:UNIT_HASH_SIZE_BYTES])
-        if (is_counted := record != unit_hash) and unit_hash not in self._records:
-            self._records[unit_hash], self._needs_flush = record, True
-        return is_counted
+        self._lost_ids.discard(status.unit_id)
+        if status.record is not None and status.unit_id not in self._records:
+            self._records[status.unit_id], self._needs_flush = status.record, True
+        return status.record is not None
 
     def _call_sum(
         self, send_request: Callable[[OpenReply], UnitsReply], reports_loss: bool = True
@@ -190,16 +190,17 @@ class AccumulatorClient:
         if len({reply.sum_id for reply in replies}) > 1:
             raise messages.OutdatedSumError
         self._sum = replies[0]
-        lost_hashes = {record[:UNIT_HASH_SIZE_BYTES] for reply in replies for record in reply.lost_records}
-        self._lost_hashes |= lost_hashes
-        for unit_hash in lost_hashes:
-            del self._records[unit_hash]
-        if lost_hashes and reports_loss:
+        lost_records = {record for reply in replies for record in reply.lost_records}
+        lost_ids = {unit_id for unit_id, record in self._records.items() if record in lost_records}
+        self._lost_ids |= lost_ids
+        for unit_id in lost_ids:
+            del self._records[unit_id]
+        if lost_ids and reports_loss:
             raise self._build_loss_error()
         return self._sum
 
     def _build_loss_error(self) -> Exception:
-        subject = f"{len(self._lost_hashes):,} units that this client was told count"
+        subject = f"{len(self._lost_ids):,} units that this client was told count"
         if self._sum is not None and self._sum.is_sealed:
             return ConflictError(f"the day was sealed without {subject}; add them to a later window")
         return UnavailableError(

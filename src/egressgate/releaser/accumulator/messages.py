@@ -6,7 +6,7 @@ that it was told count, and so learns which of those were lost.
 """
 
 import datetime
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -58,7 +58,11 @@ class AddRowRequest(SumRequest, frozen=True, kw_only=True):
     omitted_tensors: dict[str, frozenset[str]]  # By normalized column.
 
 
-class UnitsReply(msgspec.Struct, frozen=True, kw_only=True):
-    """Each unit has its record if it counts, else its hash alone, or no bytes if its label is unusable."""
+class UnitStatus(NamedTuple):
+    # Unlike the hash in a record, it is independent of the window, which a change of cadence can replace.
+    unit_id: bytes
+    record: bytes | None  # None unless the unit counts.
 
-    unit_records: list[bytes]
+
+class UnitsReply(msgspec.Struct, frozen=True, kw_only=True):
+    units: list[UnitStatus]

@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 
 from egressgate.errors import ActionNeededError, EgressGateError, InputError, UnavailableError
 from egressgate.ledger.cadence import is_due, list_week_days
-from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan
+from egressgate.privacy.plan import VALUE_SIZE_BYTES, Cadence, Plan
 from egressgate.releaser.accumulator.config import AccumulatorConfig
 from egressgate.releaser.accumulator.messages import OutdatedSumError
 from egressgate.releaser.accumulator.part_slots import open_slot
@@ -169,8 +169,11 @@ class OpenSums:
                 yield
 
     def _check_definitions(self, stored: StoredSum, plan: Plan) -> None:
-        """The flush keeps the rows for a plan that only lacks some of the queries."""
-        if set(plan.definition_digests.values()) != stored.running.plan.queries.keys():
+        """The flush keeps the rows for a plan that only lacks some of the queries.
+
+        A cadence is not in a definition's digest, but selects the day whose directory takes a client's rows.
+        """
+        if _list_cadences(plan) != _list_cadences(stored.running.plan.plan):
             self._close_sum(stored)
             raise OutdatedSumError
 
@@ -226,6 +229,10 @@ class OpenSums:
                     self._counts["discarded"] += unit_count
                     logger.warning("window %s has lost its unflushed rows", stored.scope.window)
             raise
+
+
+def _list_cadences(plan: Plan) -> set[tuple[str, Cadence]]:
+    return {(plan.definition_digests[query.name], query.cadence) for query in plan.queries}
 
 
 def _count_unflushed_units(stored: StoredSum) -> int:

@@ -1,5 +1,6 @@
 """The accumulator's endpoints. Each connection's thread calls them, and reads its row's cells itself."""
 
+import hmac
 import logging
 from collections import Counter
 from collections.abc import Callable
@@ -13,11 +14,11 @@ from egressgate.errors import InputError, NotFoundError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.accumulator import messages
 from egressgate.releaser.accumulator.buffers import BufferPool
-from egressgate.releaser.accumulator.messages import UnitsReply
+from egressgate.releaser.accumulator.messages import UnitsReply, UnitStatus
 from egressgate.releaser.accumulator.open_sums import OpenSums
 from egressgate.releaser.accumulator.rows import TablePlan
 from egressgate.releaser.accumulator.running_sum import AdmittedRow, RunningSum
-from egressgate.releaser.parts.summed_format import compute_unit_hash
+from egressgate.releaser.parts.summed_format import UNIT_HASH_SIZE_BYTES, compute_unit_hash
 from egressgate.releaser.parts.tensor_format import CELL_ALIGNMENT_BYTES, CellLayout, EncodedCell
 
 Request = TypeVar("Request")
@@ -32,7 +33,8 @@ logger = logging.getLogger(__name__)
 class AccumulatorService:
     def __init__(self, sums: OpenSums, unit_hash_key: bytes) -> None:
         self._sums, self._unit_hash_key = sums, unit_hash_key
-        self._buffers = BufferPool()
+        # By table. In one pool, the buffers of a wide table would exceed the limit of a narrow one.
+        self._buffer_pools: dict[str, BufferPool] = {}
         # A task may wait for its sum's snapshot, so one thread would stop the other sums too.
         self._adders = ThreadPoolExecutor(4, "adder")
         self._row_counts = Counter[str]()
@@ -51,12 +53,13 @@ class AccumulatorService:
                     raise
             case messages.FLUSH_PATH:
                 self._sums.flush_sum(_decode_request(message, messages.SumRequest).sum_id)
-                return UnitsReply(unit_records=[])
+                return UnitsReply(units=[])
         raise NotFoundError("no endpoint has this method and path")
 
     def write_checkpoints(self, is_stopping: bool = False) -> None:
         self._sums.write_checkpoints(is_stopping)
-        self._buffers.free_idle_buffers()
+        for buffer_pool in list(self._buffer_pools.values()):
+            buffer_pool.free_idle_buffers()
 
     def collect_metrics(self) -> dict[str, float]:
         results = ("added", "duplicate", "refused")
@@ -75,13 +78,18 @@ class AccumulatorService:
         )
 
     def _find_units(self, request: messages.FindUnitsRequest) -> UnitsReply:
-        stored, records = self._sums.check_sum(request.sum_id), []
+        stored, units = self._sums.check_sum(request.sum_id), []
         for unit_key in stored.running.plan.read_unit_keys(request.lines):
-            unit_hash = (
-                b"" if unit_key is None else compute_unit_hash(self._unit_hash_key, stored.scope, unit_key)
-            )
-            records.append(stored.running.find_record(unit_hash) or unit_hash)
-        return UnitsReply(unit_records=records)
+            if unit_key is None:
+                units.append(UnitStatus(b"", None))
+                continue
+            unit_hash = compute_unit_hash(self._unit_hash_key, stored.scope, unit_key)
+            units.append(self._build_status(unit_key, stored.running.find_record(unit_hash)))
+        return UnitsReply(units=units)
+
+    def _build_status(self, unit_key: bytes, record: bytes | None) -> UnitStatus:
+        unit_id = hmac.digest(self._unit_hash_key, b"unit id\n" + unit_key, "sha256")
+        return UnitStatus(unit_id[:UNIT_HASH_SIZE_BYTES], record)
 
     def _add_row(self, request: messages.AddRowRequest, read_data: ReadData) -> UnitsReply:
         # 1. Receive and check the row. Until it is admitted, a failure leaves no trace.
@@ -89,7 +97,8 @@ class AccumulatorService:
         running = stored.running
         offsets = _compute_cell_offsets(request.cells, running.plan)
         limit_bytes = _BUFFER_BYTES_PER_VALUE * sum(running.plan.vector_lengths.values())
-        buffer, release_buffer = self._buffers.acquire_buffer(
+        buffer_pool = self._buffer_pools.setdefault(stored.scope.table, BufferPool())
+        buffer, release_buffer = buffer_pool.acquire_buffer(
             offsets[-1], max(limit_bytes, _MIN_BUFFER_LIMIT_BYTES)
         )
         with ExitStack() as cleanup:
@@ -106,13 +115,13 @@ class AccumulatorService:
             record = compute_unit_hash(self._unit_hash_key, stored.scope, row.unit_key) + request.row_id
             if first_record := running.admit_row(AdmittedRow(record, row.contributions, release_buffer)):
                 self._row_counts["duplicate"] += 1
-                return UnitsReply(unit_records=[first_record])
+                return UnitsReply(units=[self._build_status(row.unit_key, first_record)])
             cleanup.pop_all()
 
         # 3. Add it while the trainer computes its next row.
         self._adders.submit(_add_pending_rows, running)
         self._row_counts["added"] += 1
-        return UnitsReply(unit_records=[record])
+        return UnitsReply(units=[self._build_status(row.unit_key, record)])
 
 
 def _add_pending_rows(running: RunningSum) -> None:

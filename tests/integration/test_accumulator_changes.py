@@ -1,0 +1,122 @@
+"""Trainers continue while the site's plan, its addresses or other trainers change around the accumulator."""
+
+import contextlib
+import datetime
+import http.client
+import tomllib
+
+import msgspec
+import numpy as np
+import pytest
+
+from egressgate.cluster.ports import allocate_ports
+from egressgate.errors import UnavailableError
+from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser import AccumulatorClient
+from egressgate.releaser.accumulator import messages
+from egressgate.releaser.accumulator.config import TrainerConfig
+from egressgate.releaser.accumulator.connection import TrainerConnection
+from egressgate.releaser.accumulator.timing import CONNECTION_TIMEOUT_SECONDS
+from egressgate.releaser.parts.tensor_format import CellLayout
+from egressgate.transport.config import load_config
+from egressgate.transport.tls import create_client_context
+from tests.support.accumulator import AccumulatorSite, add_accumulator, choose_window
+from tests.support.cluster import SITE, run_cli
+
+WEDNESDAY, SUNDAY = datetime.date(2030, 2, 6), datetime.date(2030, 2, 10)
+COUNT_PLAN_TOML = """privacy_unit = "contract_id"
+[[query]]
+name = "contracts"
+kind = "count"
+table = "gradients"
+clip_norm = 1
+cadence = "{cadence}"
+"""
+
+
+def approve_cadence(cluster, tmp_path, cadence):
+    (plan_file := tmp_path / "plan.toml").write_text(COUNT_PLAN_TOML.format(cadence=cadence))
+    run_cli("policy", "approve-plan", plan_file, "--yes", "--config", cluster.get_config("owner"))
+
+
+def test_flush_confirms_no_row_in_the_directory_of_the_former_cadence(cluster, tmp_path):
+    """The gate releases neither Wednesday under the weekly plan, nor that Sunday under the daily one."""
+    query = Query(name="contracts", kind="count", table="gradients", clip_norm=1)
+    approve_cadence(cluster, tmp_path, "day")
+    add_accumulator(cluster, tmp_path / "outcomes")
+    site = AccumulatorSite(cluster, tmp_path / "outcomes")
+    with site.run_accumulator() as accumulator:
+        for week_index, (cadence, expected_window) in enumerate([("week", SUNDAY), ("day", WEDNESDAY)]):
+            offset = datetime.timedelta(weeks=week_index)
+            with accumulator.create_client(WEDNESDAY + offset) as client:
+                assert client.add_row({"contract_id": "a"})
+                approve_cadence(cluster, tmp_path, cadence)
+                with pytest.raises(UnavailableError, match="change of the plan"):
+                    client.flush()
+                assert client.find_missing_units(["a"]) == ["a"]
+                assert client.add_row({"contract_id": "a"})
+            site.seal_day(expected_window + offset)
+            totals = site.read_totals(
+                expected_window + offset, Plan(privacy_unit="contract_id", queries=(query,))
+            )
+            assert totals.diagnostics.queries["contracts"].unit_count == 1
+
+
+def test_node_move_changes_the_gate_urls_of_the_accumulator(cluster, tmp_path):
+    add_accumulator(cluster, tmp_path / "outcomes")
+    address, node_file = f"127.0.0.1:{allocate_ports(1)[0]}", "accumulator/node.toml"
+    cluster.kill_nodes(f"{SITE}-gate-2")
+    move = cluster.run_as("owner", "node", "move", "gate-2", address, "--disk-destroyed")
+    assert any(path.endswith(node_file) for path in move["changed_files"])
+    config = tomllib.loads((cluster.get_config("owner").parent / node_file).read_text())
+    assert config["gate_urls"][2] == f"https://{address}"
+
+
+@contextlib.contextmanager
+def stall_upload(trainer_file, window, value_count):
+    """Send a quarter of a float64 row. That exceeds the sockets' buffers, so the row has its own by then."""
+    config = load_config(trainer_file, TrainerConfig)
+    open_request = messages.OpenRequest(window=window, table="gradients", unit_records=[])
+    with contextlib.closing(TrainerConnection(config, 60)) as connection:
+        sum_id = connection.call_endpoint(messages.OPEN_PATH, open_request, messages.OpenReply).sum_id
+    layout = CellLayout("gradient", "float64", value_count, None)
+    message = msgspec.msgpack.encode(
+        messages.AddRowRequest(sum_id=sum_id, row_id=bytes(8), line=b"{}", cells=[layout], omitted_tensors={})
+    )
+    headers = {
+        "content-length": str(len(message) + layout.size_bytes),
+        messages.MESSAGE_SIZE_HEADER: str(len(message)),
+    }
+    context = create_client_context(config.tls)
+    with contextlib.closing(http.client.HTTPSConnection(*config.get_address(), context=context)) as upload:
+        upload.request("POST", messages.ADD_ROW_PATH, [message, bytes(layout.size_bytes // 4)], headers)
+        yield
+
+
+def test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another(create_cluster, tmp_path):
+    value_counts = {"gradients": 2**25, "probes": 10}
+    queries = tuple(
+        Query(
+            name=table,
+            kind="vector_sum",
+            table=table,
+            column="gradient",
+            dimension=value_count,
+            encoding="int8",
+            clip_norm=1,
+        )
+        for table, value_count in value_counts.items()
+    )
+    cluster, window = create_cluster(plan=Plan(privacy_unit="contract_id", queries=queries)), choose_window()
+    add_accumulator(cluster, tmp_path / "outcomes", "--table", "gradients", "--table", "probes")
+    with AccumulatorSite(cluster, tmp_path / "outcomes").run_accumulator() as accumulator:
+        for table, value_count in value_counts.items():
+            # The client's timeout ends before the accumulator closes the stalled connection.
+            client = AccumulatorClient(
+                accumulator.trainer_file, window, table, timeout_seconds=CONNECTION_TIMEOUT_SECONDS * 0.8
+            )
+            with (
+                contextlib.closing(client),
+                stall_upload(accumulator.trainer_file, window, value_counts["gradients"]),
+            ):
+                assert client.add_row({"contract_id": "a", "gradient": np.zeros(value_count)})
