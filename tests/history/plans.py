@@ -58,6 +58,16 @@ class Plan(msgspec.Struct):
     queries: list[PlanQuery]
     version: Literal[1, 2, 3] = 1
 
+    def check_sizes(self) -> None:
+        value_count = sum(query.value_count for query in self.queries)
+        tensor_count = sum(len(query.tensors or ()) for query in self.queries)
+        size_bytes = sum(query.payload_size_bytes for query in self.queries)
+        subject = f"a plan of {value_count} values, {tensor_count} tensors and {size_bytes} payload bytes"
+        if value_count > 134_217_728 or tensor_count > 4096 or size_bytes > 167_772_160:
+            raise ValueError(f"{subject} exceeds a limit")
+        if (value_count > 16_777_216 or tensor_count > 2048) != (self.version == 3):
+            raise ValueError(f"{subject} has version {self.version}")
+
 
 def decode_plan(payload: bytes, log_format: int) -> Plan:
     plan = msgspec.json.decode(payload, type=Plan)
@@ -65,6 +75,7 @@ def decode_plan(payload: bytes, log_format: int) -> Plan:
         raise ValueError(
             f"a plan of version {plan.version} precedes the activation of format {plan.version + 1}"
         )
+    plan.check_sizes()
     for query in plan.queries:
         fields = (query.tensors, query.table, query.encoding, query.cadence)
         if plan.version == 1 and fields != (None, None, "int64", "day"):

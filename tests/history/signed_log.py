@@ -40,9 +40,24 @@ class SignedLog:
             previous_digests = [compute_digest(parse_note(n).text.encode()) for n in self.roster_notes[-1:]]
             if roster.epoch != len(self.rosters) or previous_digests not in ([], [roster.previous_sha256]):
                 raise ValueError(f"roster of epoch {roster.epoch} is not link {len(self.rosters)}")
+            self._check_replicas(roster)
             self.roster_notes.append(note)
             self.rosters.append(roster)
         self._rosters_by_index[index] = self.rosters[-1]
+
+    def _check_replicas(self, roster: Roster) -> None:
+        subject = f"roster of epoch {roster.epoch}"
+        if len(roster.replicas) not in (3, 5):
+            raise ValueError(f"{subject} has {len(roster.replicas)} replicas")
+        for previous in self.rosters[-1:]:
+            is_fixed = self.parse_enrolment().slot is None or roster.generation != previous.generation
+            if is_fixed and len(roster.replicas) != len(previous.replicas):
+                raise ValueError(f"{subject} changes the number of replicas in the model log or a successor")
+        for earlier in self.rosters:
+            if any(
+                new.serial < old.serial for new, old in zip(roster.replicas, earlier.replicas, strict=False)
+            ):
+                raise ValueError(f"{subject} lowers a serial of epoch {earlier.epoch}")
 
     def list_required_rosters(self, size: int) -> list[Roster]:
         """Return the roster in force after `size` entries, and its predecessor during a handover."""

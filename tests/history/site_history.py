@@ -54,7 +54,7 @@ class SiteHistory:
                 detail = f"release {release.entry.key} is logged at {first.index} and {release.index}"
                 violations.add(Kind.DOUBLE_CHARGED, detail)
         for earlier, later in itertools.combinations(self.logs, 2):
-            if earlier.periods and later.releases and later.releases[0].entry.time < earlier.periods[-1].end:
+            if earlier.periods and later.reuses_budget(earlier.periods[-1]):
                 violations.add(Kind.OVER_CAP, f"{later.origin} has a release in a period of {earlier.origin}")
         # When each key was first requested, and first reported to a releaser as logged and as delivered.
         self.requested_at: dict[Key, float] = {}

@@ -16,7 +16,7 @@ from tests.history.formats import (
     parse_note,
     parse_statement,
 )
-from tests.history.plans import PlanQuery, decode_plan
+from tests.history.plans import Plan, PlanQuery, decode_plan
 from tests.history.signed_log import SignedLog
 from tests.history.violations import Kind, ViolationList
 
@@ -67,10 +67,26 @@ def compute_period_bounds(time: int, period_length: str) -> tuple[int, int]:
 @dataclass
 class Period:
     index: int
+    start: int
     end: int
     budget: schema.SetBudget
     highest_cap: int
     rho_spent: int = 0
+    size_bytes: int = 0
+
+    def compute_payload_cap(self, plan: Plan) -> int:
+        if self.budget.payload_cap_bytes is not None:
+            return self.budget.payload_cap_bytes
+        day_count = self.end // 86400 - self.start // 86400
+        daily_count = self.budget.runs_per_period or day_count
+        last_day = convert_to_date(self.end - 1)
+        # The Sundays, and the Mondays, among the days that end with the period's last.
+        weekly_count = max(
+            len(range((last_day.isoweekday() - weekday) % 7, max(day_count, daily_count), 7))
+            for weekday in (7, 1)
+        )
+        run_counts = {"day": daily_count, "week": min(max(weekly_count, 1), daily_count)}
+        return 2 * sum(query.payload_size_bytes * run_counts[query.cadence] for query in plan.queries)
 
 
 @dataclass(frozen=True)
@@ -116,6 +132,8 @@ class SiteLog(SignedLog):
         self._budget: schema.SetBudget | None = None
         # An approved plan may wait for the next period, so the plan in force is one of those approved.
         self._queries: dict[tuple[str, str], PlanQuery] = {}
+        self._plans: dict[str, Plan] = {}
+        self._closed_through = datetime.date.min
         self._command_count = self._rho_spent = 0
         self._format = 1
         self._forfeit: schema.Forfeit | None = None
@@ -153,6 +171,19 @@ class SiteLog(SignedLog):
     def select_releases(self, start: int, end: int) -> list[LoggedRelease]:
         first, last = (bisect.bisect_left(self.releases, i, key=lambda r: r.index) for i in (start, end))
         return self.releases[first:last]
+
+    def reuses_budget(self, earlier: Period) -> bool:
+        """Return whether a release lies in a predecessor's period, unless an amount covers its spend."""
+        if not self.releases or self.releases[0].entry.time >= earlier.end:
+            return False
+        if self._forfeit is None or (amount := self._forfeit.amount) is None:
+            return True
+        return (
+            self.periods[0].start > earlier.start
+            or self.periods[0].end < earlier.end
+            or amount.known_rho < earlier.rho_spent
+            or amount.known_size_bytes < earlier.size_bytes
+        )
 
     def is_erased(self, entry: schema.ReleaseEntry, today: datetime.date) -> bool:
         """Return whether this log's commands let the vendor remove the payload of `entry` by `today`."""
@@ -225,6 +256,8 @@ class SiteLog(SignedLog):
         action = command.action
         if entry.payload_sha256 != getattr(action, "plan_sha256", None):
             raise ValueError(f"its payload is not the one that {action} names")
+        if self._is_closed and not isinstance(action, schema.Withdraw | schema.SetRetention):
+            raise ValueError(f"{action} follows the closure")
         if isinstance(action, schema.Erase | schema.SetRetention):
             if self._format < 3 or getattr(action, "queries", None):
                 raise ValueError(f"{action} precedes the activation of format 3, or names queries")
@@ -243,8 +276,7 @@ class SiteLog(SignedLog):
         elif isinstance(action, schema.StartSuccessor):
             if self._format < 3 or not self.rosters[-1].generation or command.sequence != 1:
                 raise ValueError("start-successor is not command 1 of a successor in format 3")
-            if action.forfeit.amount and (self._format < 4 or action.forfeit.receipted_period is None):
-                raise ValueError("a forfeit's amount precedes format 4, or has no receipted_period")
+            self._check_amount(action.forfeit, action.budget)
             if payload:
                 self._approve_plan(payload)
             self._first_budget = action.budget
@@ -269,15 +301,28 @@ class SiteLog(SignedLog):
             self._lifetime_cap = action
 
     def _approve_plan(self, payload: bytes) -> None:
-        for query in decode_plan(payload, self._format).queries:
-            self._queries[compute_digest(payload), query.name] = query
+        digest = compute_digest(payload)
+        self._plans[digest] = decode_plan(payload, self._format)
+        self._queries.update(((digest, query.name), query) for query in self._plans[digest].queries)
+
+    def _check_amount(self, forfeit: schema.Forfeit, budget: schema.SetBudget) -> None:
+        if forfeit.amount is None:
+            return
+        if self._format < 4 or forfeit.receipted_period is None:
+            raise ValueError("a forfeit's amount precedes format 4, or has no receipted_period")
+        if (
+            float(budget.delta) != float(forfeit.highest_delta)
+            or not forfeit.amount.known_rho <= _compute_budget_cap(budget) <= _compute_highest_cap(forfeit)
+            or forfeit.amount.known_rho > forfeit.receipted_period.total_rho
+        ):
+            raise ValueError(f"the period of {forfeit} cannot continue under {budget}")
 
     def _apply_forfeit(self, forfeit: schema.Forfeit, time: int) -> tuple[int, int]:
         """Count the earlier spend, and return the bounds of the first period."""
         bounds = [compute_period_bounds(time, length) for length in forfeit.later_period_lengths]
         start, end = max(bounds, key=lambda pair: pair[::-1])
         # A lower bound, because `compute_rho_cap` may round up.
-        rho = cap = compute_rho_cap(float(forfeit.highest_epsilon), float(forfeit.highest_delta)) * (1 - 1e-9)
+        rho = cap = _compute_highest_cap(forfeit) * (1 - 1e-9)
         if (receipted := forfeit.receipted_period) is not None:
             rho, boundary = receipted.total_rho, receipted.end
             while boundary <= time:
@@ -305,24 +350,28 @@ class SiteLog(SignedLog):
             raise ValueError("it opens a period without a budget")
         start, end = compute_period_bounds(entry.time, self._budget.period_length)
         start = max([start, *(period.end for period in self.periods[-1:])])
-        budget, forfeited_rho = self._budget, None
+        budget, forfeited_rho, size_bytes, highest_cap = self._budget, None, 0, 0
         forfeit = None if self.periods else self._forfeit
         if forfeit and (amount := forfeit.amount) and (receipted := forfeit.receipted_period):
             self._earlier_rho = max(forfeit.earlier_rho, receipted.total_rho + amount.lost_rho)
-            start, forfeited_rho = max(start, receipted.end), amount.lost_rho
+            start = max(start, receipted.end)
+            forfeited_rho, size_bytes = amount.lost_rho, amount.lost_size_bytes
             if entry.time < receipted.end:
                 start, end, budget = min(receipted.start, entry.time), receipted.end, self._first_budget
                 forfeited_rho += amount.known_rho
+                size_bytes += amount.known_size_bytes
+                highest_cap = _compute_highest_cap(forfeit)
             end = max(end, forfeit.forfeited_until)
         elif forfeit:
             start, end = self._apply_forfeit(forfeit, entry.time)
         if entry.time < start or not self.is_witnessed(parse_checkpoint(entry.checkpoint), min_time=start):
             self._violations.add(Kind.OVER_CAP, f"entry {index} opens a period before its start {start}")
-        period = Period(index, end, budget, _compute_budget_cap(budget))
+        cap = _compute_budget_cap(budget)
+        period = Period(index, start, end, budget, max(cap, highest_cap), size_bytes=size_bytes)
         if self.rosters[-1].generation and not self.periods:
-            period.rho_spent = (
-                period.highest_cap if forfeited_rho is None else min(forfeited_rho, period.highest_cap)
-            )
+            period.rho_spent = cap if forfeited_rho is None else min(forfeited_rho, cap)
+            today = convert_to_date(entry.time)
+            self._closed_through = max(forfeit.closed_through, today) if forfeit else today
         self.periods.append(period)
 
     def _apply_release(self, index: int, entry: schema.ReleaseEntry, payload: bytes) -> None:
@@ -343,6 +392,10 @@ class SiteLog(SignedLog):
         cap = _compute_budget_cap(period.budget)
         if period.rho_spent > cap:
             self._violations.add(Kind.OVER_CAP, f"{subject} brings spend to {period.rho_spent}, cap {cap}")
+        period.size_bytes += query.payload_size_bytes
+        if period.size_bytes > (cap := period.compute_payload_cap(self._plans[entry.plan_sha256])):
+            detail = f"{subject} brings the payload bytes to {period.size_bytes}, cap {cap}"
+            self._violations.add(Kind.OVER_CAP, detail)
         self._rho_spent += entry.rho
         limit = self._lifetime_cap
         if limit and max(limit.earlier_rho, self._earlier_rho) + self._rho_spent > _compute_budget_cap(limit):
@@ -350,9 +403,15 @@ class SiteLog(SignedLog):
         if entry.time >= period.end:
             self._violations.add(Kind.OVER_CAP, f"{subject} is charged to a period that had ended")
         query.check_windows(entry.first_window, entry.window)
+        if (entry.first_window or entry.window) <= self._closed_through:
+            self._violations.add(Kind.RENOISED, f"{subject} covers a closed day, to {self._closed_through}")
         age_days = (convert_to_date(entry.time) - entry.window).days
         if self._is_paused or self._is_closed or not 0 <= age_days <= period.budget.lookback_days:
             raise ValueError(f"the site was paused or closed, or window age {age_days} days is not allowed")
+
+
+def _compute_highest_cap(forfeit: schema.Forfeit) -> int:
+    return compute_rho_cap(float(forfeit.highest_epsilon), float(forfeit.highest_delta))
 
 
 def _compute_budget_cap(budget: schema.SetBudget | schema.SetLifetimeCap) -> int:
