@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from egressgate.api.successor import BranchState
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import MAX_COUNT
-from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap, SetReplayKey, Withdraw
 from egressgate.ledger.erasure import ErasurePolicy, combine_erasure_policies
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
@@ -23,7 +23,8 @@ from egressgate.owner.archive import CommandCopy
 from egressgate.owner.unproven_deletions import list_unproven_deletions
 from egressgate.privacy.plan import decode_plan
 
-_SETTING_NAMES = ("budget", "lifetime_cap", "plan", "retention_days")  # A later command replaces these.
+# A later command replaces these.
+_SETTING_NAMES = ("budget", "lifetime_cap", "plan", "retention_days", "replay_key")
 _DAYS_PER_YEAR = 365
 
 
@@ -37,6 +38,7 @@ class SourcePolicy:
     lifetime_cap: SetLifetimeCap | None = None
     plan: bytes | None = None
     retention_days: int | None = None
+    replay_key: SetReplayKey | None = None  # Its `public_key` is None if the source shows that there is none.
     # Its retention periods end at a date when they were in force, so no later command can extend them.
     earlier_retention: ErasurePolicy = dataclasses.field(default_factory=ErasurePolicy)
     withdrawals: frozenset[Withdraw] = frozenset()
@@ -50,9 +52,15 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
     """Return the strictest of each limit, the longest retention, every withdrawal, and any closure.
 
     Neither of two plans need be the stricter one, so the plan is that of the source with the most commands.
+    So is the replay key.
     """
     plans = [(each.position, each.log_time, each.plan) for each in policies if each.plan]
     plan = max(plans)[2] if plans else None
+    keys = [
+        (each.position, each.log_time, each.replay_key.public_key or "")
+        for each in policies
+        if each.replay_key
+    ]
     budgets = [each.budget for each in policies if each.budget]
     caps = [each.lifetime_cap for each in policies if each.lifetime_cap]
     return SourcePolicy(
@@ -60,6 +68,7 @@ def combine_policies(policies: Sequence[SourcePolicy]) -> SourcePolicy:
         budget=_combine_budgets(budgets, plan) if budgets else None,
         lifetime_cap=_combine_guarantees(caps) if caps else None,
         plan=plan,
+        replay_key=SetReplayKey(public_key=max(keys)[2] or None) if keys else None,
         # No command removes a retention period, so a source without one is merely older.
         retention_days=max(each.retention_days or 0 for each in policies) or None,
         earlier_retention=combine_erasure_policies(each.earlier_retention for each in policies),
@@ -104,6 +113,7 @@ def read_branch_policy(branch: BranchState) -> SourcePolicy:
         budget=ledger.next_budget or ledger.budget,
         lifetime_cap=ledger.lifetime_cap,
         plan=ledger.next_plan or ledger.plan,
+        replay_key=SetReplayKey(public_key=ledger.replay_key),
         retention_days=ledger.erasure_policy.retention_days,
         earlier_retention=_limit_open_retention(ledger.erasure_policy, ledger.time),
         withdrawals=frozenset(branch.withdrawals),
@@ -165,6 +175,8 @@ def _read_copy_policy(generation: int, copy: CommandCopy, gate_position: tuple[i
             return dataclasses.replace(policy, budget=action)
         case SetLifetimeCap():
             return dataclasses.replace(policy, lifetime_cap=action)
+        case SetReplayKey():
+            return dataclasses.replace(policy, replay_key=action)
         case commands.SetRetention():
             proof = copy.acknowledgement
             time_seconds = SiteLedger.decode_entry(proof.entry).time if proof else 0

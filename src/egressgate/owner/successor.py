@@ -117,6 +117,8 @@ def draft_successor(
             for rule in policy.earlier_retention.retention_rules
             if rule.days < policy.retention_days
         ]
+    if policy.replay_key and policy.replay_key.public_key and not start.is_closed:
+        actions.append((policy.replay_key, b""))
     return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
 
 

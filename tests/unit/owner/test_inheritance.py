@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from egressgate.ledger.commands import ActivateFormat, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import ActivateFormat, Close, SetBudget, SetLifetimeCap, SetReplayKey
 from egressgate.owner.client import Owner
 from egressgate.owner.forfeit import build_forfeit
 from egressgate.owner.recovery import recover_log
@@ -231,3 +231,35 @@ def test_late_entries_of_the_forfeited_branch_are_not_charged(lost_run_count: in
         assert ledger.earlier_rho == ledger.period.rho_cap
 
     run_scenario(tmp_path)
+
+
+@pytest.mark.parametrize("is_logged", [True, False], ids=["logged", "archived"])
+@pytest.mark.parametrize("newest_key", ["b" * 64, None], ids=["replaced", "removed"])
+def test_successor_has_the_newest_replay_key(tmp_path, newest_key: str | None, is_logged: bool) -> None:
+    @simulate_owner
+    async def run_scenario(site, session) -> None:
+        hosts = site.gates + site.shards
+        for action in (ActivateFormat(format=4), SetReplayKey(public_key="a" * 64)):
+            await submit_action(session, await site.fetch_ledger(), action)
+        backups = take_backups(hosts)
+        await submit_action(session, await site.fetch_ledger(), SetReplayKey(public_key=newest_key))
+        if is_logged:
+            backups = take_backups(hosts)
+            await site.release_window()
+        for _ in range(2):  # The second recovery has lost the first successor.
+            restore_hosts(hosts, backups)
+            assert (await recover_log(session)).successor is not None
+            assert (await site.fetch_ledger()).replay_key == newest_key
+
+    run_scenario(tmp_path)
+
+
+@simulate_owner
+async def test_closed_site_with_a_replay_key_gets_a_successor(site, session) -> None:
+    for action in (ActivateFormat(format=4), SetReplayKey(public_key="a" * 64)):
+        await submit_action(session, await site.fetch_ledger(), action)
+    backups = take_backups(hosts := site.gates + site.shards)
+    await submit_action(session, await site.fetch_ledger(), Close())
+    restore_hosts(hosts, backups)
+    assert (await recover_log(session)).successor is not None
+    assert (await site.fetch_ledger()).is_closed
