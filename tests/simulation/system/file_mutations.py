@@ -1,12 +1,15 @@
 """Defects in the handling of payload files. The `files` simulator must catch each of them."""
 
 import contextlib
+import functools
 
 from egressgate.aggregator.mirror_reader import _ShardReader
 from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.gate import totals_uploads
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.ledger.payload_file import compute_chunk_digests
+from egressgate.privacy.noise import NoisedPayload
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.file_barrier import FileBarrier
 from egressgate.shard import file_quorum
@@ -20,6 +23,7 @@ from egressgate.transport.replica_race import RangeRoute
 from tests.simulation.mutation_registry import MutationRegistry
 from tests.simulation.runtime.disk import FakeDirectory
 from tests.simulation.small_chunks import CHUNK_SIZE_BYTES
+from tests.simulation.system.mutations import create_shared_source
 
 MUTATIONS = MutationRegistry()
 CHECK_BY_MUTATION = {
@@ -35,6 +39,8 @@ CHECK_BY_MUTATION = {
     "merge-skips-later-withdrawal": "merged-after-withdrawal",
     "totals-stored-in-a-file": "totals-on-disk",
     "uncommitted-file-deleted": "logged-file-deleted",
+    "upload-not-noised": "totals-on-disk",
+    "upload-draw-used-twice": "P2-noise-used-twice",
 }
 _append_leaves = LogStore._append_leaves
 _check_files = RaftDriver.check_files
@@ -95,6 +101,18 @@ async def store_received_totals(uploads, message):
     return await _receive_chunks(uploads, message)
 
 
+def create_unnoised_payload(_sampler, *arguments):
+    return NoisedPayload(lambda *_: lambda _index, output: output.fill(0), *arguments)
+
+
+def create_payload_with_repeated_noise(sampler, *arguments):
+    return NoisedPayload(functools.partial(create_shared_source, sampler), *arguments)
+
+
+MUTATIONS.add_mutation("upload-not-noised", (totals_uploads, "NoisedPayload", create_unnoised_payload))
+MUTATIONS.add_mutation(
+    "upload-draw-used-twice", (totals_uploads, "NoisedPayload", create_payload_with_repeated_noise)
+)
 MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_call))
 MUTATIONS.add_mutation(
     "files-not-checked-at-start", (RaftDriver, "check_files", check_files_only_after_start)
