@@ -47,7 +47,7 @@ class PayloadBuilder:
         self._log = log
         self._sampler = sampler
         self._request = request
-        self._uploaded = uploaded
+        self._uploaded = dict(uploaded)
         self._payloads: dict[str, tuple[Charge, bytes | PayloadFile]] = {}
         self._file_holds = contextlib.ExitStack()
 
@@ -65,7 +65,8 @@ class PayloadBuilder:
             if uploaded_sizes.get(query, len(request.totals[query])) != charge.value_count * VALUE_SIZE_BYTES:
                 raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
         needed = {query: charge for query, charge in charges.items() if query in uploaded_sizes}
-        if not needed.items() <= {query: charge for query, (charge, _) in self._uploaded.items()}.items():
+        uploaded = {query: charge for query, (charge, _) in self._uploaded.items()}
+        if not self.select_unbuilt(needed).items() <= uploaded.items():
             raise MissingTotalsError(needed)
 
     def select_unbuilt(self, charges: Mapping[str, Charge]) -> dict[str, Charge]:
@@ -81,6 +82,8 @@ class PayloadBuilder:
         if file_queries:
             await self._log.require_space(sum(charges[query].payload_size_bytes for query in file_queries))
         contents = await self._add_noise(charges)
+        for query in file_queries:  # The copy can stall, and no limit on memory counts this request then.
+            self._uploaded.pop(query, None)
         files = {query: await self._store_file(memoryview(contents.pop(query))) for query in file_queries}
         if files:
             await self._log.replicate_files(list(files.values()))
