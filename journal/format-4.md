@@ -19,4 +19,7 @@ These options were compared by reasoning. Only the chosen ones were built.
 
 The gate still refuses a roster with another number of replicas than it has members, because each member signs with the key at its own index.
 
+The ledger trusts two things that a recovery with an amount must ensure. The spend is limited to the cap of `budget`, so a budget below the one that the lost entries had would refund the difference at a later raise.
+And the plan must be the one in force, because a pending one with another privacy unit would share the continued period.
+
 **Tests.** `unit/ledger/test_format_4.py`, `unit/audit/test_recoveries.py`, and the simulators `new-formats`, `files`, `restore-files` and `admin`.

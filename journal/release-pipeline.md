@@ -27,6 +27,14 @@ With 134,217,728 values, the leader peaked at 206 MiB. The changes were not time
 The target of 1.2 s is not met here. The same runs put the roofline at 0.7 to 0.8 s, of which 0.45 s is 336 MB of totals through TLS on one core at each end.
 The upload, the copy to a follower and the delivery follow each other, and a follower still fetches 512 KiB in a request and hashes the file twice. The leader also reads its file back for one more hash.
 
+## Independent check
+
+An independent tester (a model) recorded each seed and block on real processes. Two releasers sent different totals of 41,943,040 values for one key, while the leader was killed or paused, or the owner paused or changed the budget.
+No block of 32 seeds was used twice, each payload equalled one releaser's totals plus one seed's noise, and no gate's file or log had a seed or the sampled totals.
+Seven abandoned uploads took the leader to 403 MiB, and the next release waited 40 s for their expiry.
+
+One defect was found by reading: a request whose copy stalled kept its payload in memory, outside every limit but that of 256 requests. It now drops the payload with the write of the file.
+
 ## Options
 
 | Rejected | Why | Chosen |

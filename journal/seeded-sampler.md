@@ -37,4 +37,16 @@ The limit is now 256 values, so counts, sums and ordinary histograms keep the sa
 `test_native_sampler.py` follows the protocol's text in plain Python, with AES in ECB mode, for blocks that need further words, and compares both kernels with it.
 It also compares the kernels' decisions for rare proposals, and pins a digest of 144 blocks, because a replay of an old release must never change.
 
-Of 1,048,576,000 samples from 25 seeds, 66,540 lay beyond 4 sigma, 633 beyond 5 and 4 beyond 6. The expected counts are 66,419, 601 and 2.1. No independent tester has checked the new bits yet.
+Of 1,048,576,000 samples from 25 seeds, 66,540 lay beyond 4 sigma, 633 beyond 5 and 4 beyond 6. The expected counts are 66,419, 601 and 2.1.
+
+## Independent check
+
+An independent tester (a model) wrote `tests/history/noise.py` from the protocol's text, before reading the code. Both kernels give its samples and payloads, also after proposals that need further words.
+
+| Check, with fresh seeds | Result |
+| --- | --- |
+| Frequencies for 8 sigmas from 1 to 2^49, with 134 million samples each from the VAES kernel and 34 million from the other | The 16 chi-square statistics lie from -2.1 to 1.5 standard deviations |
+| Their samples beyond 4.5 sigma | 7,526, where 7,481 were expected |
+| The low 10 bits, for the two large sigmas | From -1.5 to 1.0 standard deviations |
+| The correlations of all pairs of 512 blocks of one seed, and of block 0 of 512 seeds, for values and for squares | Their standard deviations are 0.997 to 1.001 of the expected one. The largest of 523,264 is 5.1 |
+| Equal pairs among 4 million samples, for the same two sets | 57 and 44, where 55 were expected |
