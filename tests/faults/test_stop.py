@@ -11,7 +11,7 @@ from tests.faults.scenario import GATE, SHARD, WITNESSES, Scenario
 from tests.support.cluster import run_cli, wait_until
 
 
-@pytest.fixture(params=[2, 4], autouse=True, ids="format-{}".format)
+@pytest.fixture(params=[2, 3, 4], autouse=True, ids="format-{}".format)
 def has_stop_entries(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
     """Provision the sites in each format. In format 2, only the owner's signed pause logs a stop."""
     monkeypatch.setattr("egressgate.provision.site.LOG_FORMAT", request.param)
