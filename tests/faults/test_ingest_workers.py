@@ -2,12 +2,9 @@
 
 import contextlib
 import datetime
-import os
 import random
 import signal
-import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
@@ -18,11 +15,9 @@ from tests.faults.scenario import GATE, SHARD, Scenario
 from tests.faults.test_erased_bytes import find_payloads
 from tests.faults.test_shard_files import cluster, list_files, release_adapter, wait_for_files  # noqa: F401
 from tests.support.cluster import TODAY, wait_until
-from tests.support.worker_processes import has_exited, list_worker_pids
+from tests.support.worker_processes import has_exited, list_worker_pids, send_signal, throttle_processes
 
 # ruff: noqa: F811 - the parameters named `cluster` request the imported fixture.
-
-THROTTLE_PERIOD_SECONDS = 0.1
 
 
 @pytest.fixture
@@ -34,12 +29,6 @@ def read_state_pids(cluster: FaultyCluster) -> dict[str, int]:
     return {name: cluster.get_node(name).pid for name in cluster.list_members(SHARD)}
 
 
-def send_signal(pids: list[int], signal_number: signal.Signals) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal_number)
-
-
 def sum_metric(cluster: FaultyCluster, metric: str) -> float:
     return sum(cluster.read_metrics(name)[metric] for name in cluster.list_members(SHARD))
 
@@ -47,21 +36,6 @@ def sum_metric(cluster: FaultyCluster, metric: str) -> float:
 def wait_for_workers(cluster: FaultyCluster, restart_count: int) -> None:
     wait_until(lambda: sum_metric(cluster, "worker_restarts_total") >= restart_count)
     wait_until(lambda: sum_metric(cluster, "workers_running") == sum_metric(cluster, "workers_configured"))
-
-
-@contextlib.contextmanager
-def repeat_in_thread(action: Callable[[], None]) -> Iterator[None]:
-    def repeat_action() -> None:
-        while not is_finished.is_set():
-            action()
-
-    is_finished = threading.Event()
-    (thread := threading.Thread(target=repeat_action)).start()
-    try:
-        yield
-    finally:
-        is_finished.set()
-        thread.join()
 
 
 def test_killed_workers_cost_only_retries(scenario: Scenario) -> None:
@@ -87,14 +61,8 @@ def test_replicas_replace_paused_workers(scenario: Scenario) -> None:
 
 
 def test_slow_workers_are_not_replaced(scenario: Scenario) -> None:
-    def pause_and_resume() -> None:
-        send_signal(pids, signal.SIGSTOP)
-        time.sleep(0.75 * THROTTLE_PERIOD_SECONDS)
-        send_signal(pids, signal.SIGCONT)
-        time.sleep(0.25 * THROTTLE_PERIOD_SECONDS)
-
     pids = [pid for each in read_state_pids(scenario.cluster).values() for pid in list_worker_pids(each)]
-    with repeat_in_thread(pause_and_resume):
+    with throttle_processes(pids):
         for _ in range(3):
             scenario.require_progress()
     assert sum_metric(scenario.cluster, "worker_restarts_total") == 0

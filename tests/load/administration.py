@@ -89,6 +89,10 @@ class Administrator:
         if await self.run_command("policy", "withdraw", "--from", first_window, "--to", last_window):
             self._recorder.write_event(Withdrawal(self._site, first_window, last_window, time.time()))
 
+    async def erase_window(self, window: datetime.date) -> None:
+        if await self.run_command("policy", "erase", "--from", window, "--to", window, "--yes"):
+            self._recorder.write_event(Withdrawal(self._site, window, window, time.time(), is_erasure=True))
+
     async def propose_moves(self, sites: Sequence[str]) -> None:
         """Repeat the proposal, which skips sites without a delivery and is lost with the model log."""
         options = [word for site in sites for word in ("--site", site)]

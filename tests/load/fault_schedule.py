@@ -14,6 +14,7 @@ from tests.load.site_kinds import RESTORE_TIME_FRACTION, get_site_kind, may_lose
 from tests.load.vendor_moves import VENDOR_MOVE_TIME_FRACTION, plan_vendor_moves
 
 DISK_KINDS = ("old-disk", "empty-disk", "foreign-disk")
+WORKER_KINDS = ("kill-workers", "pause-workers", "slow-workers")
 KINDS = (
     "kill",
     "terminate",
@@ -23,6 +24,7 @@ KINDS = (
     "forgotten-connections",
     "overload",
     "two-paths",
+    *WORKER_KINDS,
 )
 # The time of each loss as a fraction of the duration, and the disk that every replica then has.
 MODEL_LOG_LOSSES = ((0.35, "old-disk"), (0.7, "empty-disk"))
@@ -69,6 +71,13 @@ def draw_faults(nodes: Sequence[Node], start_time: float, duration_seconds: floa
             path_kinds = (random_source.choice(["client-path-drop", "client-path-reset"]), "vendor-path")
             for path_kind, targets in zip(path_kinds, zip(*pairs, strict=True), strict=False):
                 faults.append(Fault(time, path_kind, targets, MAX_FAULT_SECONDS))
+        elif kind in WORKER_KINDS:
+            # A worker has no durable state, so the fault bound does not limit the number of replicas.
+            replicas = [node for node in candidates if node.role == "aggregator"]
+            sample = random_source.sample(replicas, random_source.randint(1, len(replicas)))
+            faults.append(
+                Fault(time, kind, sample, random_source.uniform(MIN_FAULT_SECONDS, MAX_FAULT_SECONDS))
+            )
         elif kind == "overload":
             target = random_source.choice([node for node in candidates if not node.site])
             faults.append(Fault(time, kind, [target], MAX_FAULT_SECONDS))

@@ -19,11 +19,12 @@ from pathlib import Path
 import msgspec
 
 from egressgate.cluster.control import Cluster
+from egressgate.cluster.processes import ProcessTable
 from egressgate.cluster.topology import Node, load_topology
 from egressgate.errors import InputError
 from tests.history.events import VENDOR, AnyEvent, ClientFailure, NodeFault
 from tests.history.recorder import Recorder, read_lines_by_site
-from tests.load.fault_schedule import DISK_KINDS, Fault, draw_faults
+from tests.load.fault_schedule import DISK_KINDS, WORKER_KINDS, Fault, draw_faults
 from tests.load.network_faults import build_forgetting_rules, filter_packets, overload_server, reset_filters
 from tests.load.proxy_setup import read_node_config
 from tests.load.site_kinds import MOVE_TIME_FRACTION, apply_move, may_lose_disk, plan_moves
@@ -35,6 +36,7 @@ from tests.load.vendor_moves import (
     plan_vendor_moves,
 )
 from tests.support.machines import forward_connections
+from tests.support.worker_processes import list_worker_pids, send_signal, throttle_processes
 
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 CLIENT_PATH_ACTIONS = {"client-path-drop": "drop", "client-path-reset": "reject with tcp reset"}
@@ -203,6 +205,8 @@ class _Injector:
         directory, ports = self.cluster.directory, [_get_port(node.url) for node in nodes]
         if kind == "overload":
             return overload_server(nodes[0].url, directory / "vendor/operator/outbound-ca.pem")
+        if kind in WORKER_KINDS:
+            return self._hold_worker_fault(kind, nodes)
         if kind in CLIENT_PATH_ACTIONS:
             return filter_packets([f"tcp dport {port} {CLIENT_PATH_ACTIONS[kind]}" for port in ports])
         if kind not in AVOIDABLE_KINDS:
@@ -212,6 +216,21 @@ class _Injector:
         if kind == "vendor-path":
             return filter_packets([f"tcp sport {port} drop" for port in proxy_ports])
         return filter_packets(build_forgetting_rules([*ports, *(port + 1 for port in ports)], proxy_ports))
+
+    @contextlib.contextmanager
+    def _hold_worker_fault(self, kind: str, nodes: Sequence[Node]) -> Iterator[None]:
+        """The fault hits at least one worker of each replica. Its state process replaces a dead one."""
+        table, pids = ProcessTable(self.cluster.directory), []
+        for process in filter(None, (table.find_process(node.name) for node in nodes)):
+            if worker_pids := list_worker_pids(process.pid):
+                pids += random.sample(worker_pids, random.randint(1, len(worker_pids)))
+        if kind == "slow-workers":
+            with throttle_processes(pids):
+                yield
+            return
+        send_signal(pids, signal.SIGKILL if kind == "kill-workers" else signal.SIGSTOP)
+        yield
+        send_signal(pids, signal.SIGCONT)
 
     @contextlib.contextmanager
     def _hold_process_fault(self, kind: str, nodes: Sequence[Node]) -> Iterator[None]:

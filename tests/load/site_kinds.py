@@ -16,7 +16,7 @@ from tests.support.cluster import wait_until
 
 # The length is prime, so the sites of one kind have different shards, witnesses and machines.
 SITE_KINDS = (
-    *("default", "scheduled", "default", "own-witness", "small-budget", "moved-replica", "moved-site"),
+    *("default", "scheduled", "erasing", "own-witness", "small-budget", "moved-replica", "moved-site"),
     *("restored", "object-store", "own-witness", "moved-site", "restored", "default"),
 )
 # Fractions of the run's duration.

@@ -38,6 +38,7 @@ AUDIT_INTERVAL_SECONDS = 15
 BURST_INTERVAL_SECONDS = 30
 BURST_CALL_COUNT = 8
 WITHDRAWAL_LEAD_SECONDS = 35
+ERASURE_INTERVAL_SECONDS = 10
 SCHEDULERS = {"scheduled": run_scheduled_releaser, "object-store": run_store_releaser}
 
 
@@ -64,7 +65,7 @@ class SiteLoad:
             await self._run_with_restore(owner)
             return
         jobs = [
-            self._run_with_move() if kind == "moved-replica" else self._run_clients(),
+            self._run_with_move() if kind == "moved-replica" else self._run_clients(owner),
             owner.change_site(self.duration_seconds, has_stops=kind not in SCHEDULERS),
         ]
         if kind == "small-budget":
@@ -96,7 +97,13 @@ class SiteLoad:
             self._get_time(fraction), clients.audit_forever(AUDIT_INTERVAL_SECONDS, CALL_TIMEOUT_SECONDS)
         )
 
-    async def _run_clients(self) -> None:
+    async def _erase_during_uploads(self, clients: SiteClients, owner: Administrator) -> None:
+        """Erase the window that is being released, so that the command meets its files on their way."""
+        while time.time() + ERASURE_INTERVAL_SECONDS < self._get_time(1):
+            await asyncio.sleep(ERASURE_INTERVAL_SECONDS)
+            await owner.erase_window(clients.get_next_window())
+
+    async def _run_clients(self, owner: Administrator) -> None:
         async with open_site_clients(self.directory, self.site, self.recorder) as clients:
             if run_scheduler := SCHEDULERS.get(str(get_site_kind(self.site))):
                 releases = run_scheduler(
@@ -104,7 +111,9 @@ class SiteLoad:
                 )
             else:
                 releases = self._release_until(clients, 1)
-            await asyncio.gather(releases, self._audit_until(clients, 1))
+            is_erasing = get_site_kind(self.site) == "erasing"
+            erasures = [self._erase_during_uploads(clients, owner)] if is_erasing else []
+            await asyncio.gather(releases, self._audit_until(clients, 1), *erasures)
 
     async def _run_with_move(self) -> None:
         """Restart the clients with the moved replica's address."""

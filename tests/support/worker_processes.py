@@ -1,7 +1,14 @@
-"""Finds and watches the worker processes of a node."""
+"""Finds, watches and signals the worker processes of a node."""
 
 import contextlib
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
 from pathlib import Path
+
+THROTTLE_PERIOD_SECONDS = 0.1
 
 
 def _read_status(pid: int | str) -> tuple[str, int]:
@@ -23,3 +30,29 @@ def is_paused(pid: int) -> bool:
 def list_worker_pids(state_pid: int) -> list[int]:
     pids = [int(path.name) for path in Path("/proc").glob("[0-9]*")]
     return [pid for pid in pids if _read_status(pid)[1] == state_pid and not has_exited(pid)]
+
+
+def send_signal(pids: list[int], signal_number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+@contextlib.contextmanager
+def throttle_processes(pids: list[int]) -> Iterator[None]:
+    """Let the processes run for a quarter of the time."""
+
+    def pause_and_resume() -> None:
+        while not is_finished.is_set():
+            send_signal(pids, signal.SIGSTOP)
+            time.sleep(0.75 * THROTTLE_PERIOD_SECONDS)
+            send_signal(pids, signal.SIGCONT)
+            time.sleep(0.25 * THROTTLE_PERIOD_SECONDS)
+
+    is_finished = threading.Event()
+    (thread := threading.Thread(target=pause_and_resume)).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
