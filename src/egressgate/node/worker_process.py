@@ -29,7 +29,7 @@ from egressgate.node.directory import LocalDirectory
 from egressgate.node.disk import MAX_CONCURRENT_DIRECTORY_JOBS
 from egressgate.node.logs import configure_logging, log_loop_exception
 from egressgate.node.thread_pool import ThreadPool
-from egressgate.node.worker_environment import WorkerEnvironment, WorkerService
+from egressgate.node.worker_environment import WORKER_ROLE, WorkerEnvironment, WorkerService
 from egressgate.node.worker_messages import (
     MAX_MESSAGE_BYTES,
     Instruction,
@@ -45,6 +45,7 @@ from egressgate.transport.request_relay import WorkerRelayClient
 from egressgate.transport.request_scheduler import BusyPolicy, RequestScheduler, Responder, Submission
 from egressgate.transport.router import Router, RouteRule
 from egressgate.transport.sockets import serve_socket
+from egressgate.transport.timing import WORKER_CHECK_INTERVAL_SECONDS
 from egressgate.transport.tls import ReloadableContext, create_server_context
 
 LIMITS = ServerLimits(max_buffered_bytes=256 << 20, max_unsent_bytes=128 << 20)
@@ -89,6 +90,8 @@ class _PathDispatcher:
         return handler.get_max_request_bytes(request)
 
     def submit_request(self, request: Request, responder: Responder, policy: BusyPolicy) -> Submission:
+        if request.peer is not None and request.peer.role == WORKER_ROLE:
+            request = msgspec.structs.replace(request, peer=None)  # No certificate confers this role.
         dispatcher = self.scheduler if request.path in self._paths else self._relay
         return dispatcher.submit_request(request, responder, policy)
 
@@ -99,6 +102,7 @@ class _WorkerRuntime:
         self._control = control
         self._reload_count = setup.reload_count
         self._has_reload_failed = False
+        self._report_time = 0.0  # When the next report is due, on the monotonic clock.
         self._context = ReloadableContext(
             partial(create_server_context, config.tls, require_client_certificate=False)
         )
@@ -126,7 +130,8 @@ class _WorkerRuntime:
                 os._exit(0)
             instruction = msgspec.msgpack.decode(data, type=Instruction)
             self._apply_settings(instruction)
-            if instruction.socket_kind is None:
+            # Under overload, connections fill the control socket, and no request for a report gets through.
+            if instruction.socket_kind is None or time.monotonic() >= self._report_time:
                 self._send_report()
             for descriptor in descriptors:  # None arrives if this process has too many open files.
                 tcp_socket = socket.socket(fileno=descriptor)
@@ -147,6 +152,7 @@ class _WorkerRuntime:
                 logger.error("certificate reload failed: %s", error)
 
     def _send_report(self) -> None:
+        self._report_time = time.monotonic() + WORKER_CHECK_INTERVAL_SECONDS
         metrics = {
             **self.service.collect_metrics(),
             **self.server.collect_metrics(),

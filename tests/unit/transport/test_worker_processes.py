@@ -159,6 +159,16 @@ def test_workers_relay_identities_and_errors_and_only_they_have_their_role(start
     uvloop.run(run())
 
 
+def test_certificate_that_states_the_role_of_workers_does_not_get_it(start_node, organisation, monkeypatch):
+    monkeypatch.setattr(
+        "egressgate.transport.certificates.ROLES", (WORKER_ROLE, "gate")
+    )  # As another PKI may.
+    node = start_node()
+    node.client_tls = organisation.issue_client(WORKER_ROLE)
+    with pytest.raises(AuthorizationError):
+        uvloop.run(node.call(READ_SECRET))
+
+
 def test_killed_workers_are_replaced_and_their_counters_and_log_lines_are_kept(start_node):
     async def run():
         await node.wait_for_every_worker()
@@ -188,6 +198,25 @@ def test_paused_worker_gets_no_further_connection(start_node, monkeypatch):
 
     monkeypatch.setattr(worker_supervisor, "WORKER_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr(worker_supervisor, "WORKER_CHECK_INTERVAL_SECONDS", 3600)
+    node = start_node()
+    uvloop.run(run())
+
+
+def test_worker_reports_while_connections_displace_the_requests_for_a_report(start_node, monkeypatch):
+    def send_unless_displaced(worker, instruction, *descriptors):
+        is_displaced = worker.metrics and not descriptors  # As on a control socket that is always full.
+        return not is_displaced and send_instruction(worker, instruction, *descriptors)
+
+    async def run():
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while not await node.read_metric("pid_calls_total"):
+                await node.call(READ_PID)
+
+    send_instruction = worker_supervisor._WorkerHandle.send_instruction
+    monkeypatch.setattr(worker_supervisor._WorkerHandle, "send_instruction", send_unless_displaced)
+    monkeypatch.setattr(worker_supervisor, "WORKER_CHECK_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr(worker_supervisor, "WORKER_TIMEOUT_SECONDS", 7200)
+    monkeypatch.setattr(worker_supervisor, "MAX_CALL_SECONDS", 7200)
     node = start_node()
     uvloop.run(run())
 
