@@ -11,7 +11,7 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from typing import Protocol
 
-from egressgate.transport.timing import STALLED_UPLOAD_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS, STALLED_UPLOAD_SECONDS
 
 # An idle loop iterates at once, so this limits only a saturated one. A slow sender reserves nothing.
 MAX_BYTES_PER_ITERATION = 256 * 2**10
@@ -19,6 +19,8 @@ MAX_BYTES_PER_ITERATION = 256 * 2**10
 MAX_UNANSWERED_BYTES = 16 * 2**20
 # An upload that gains less in `STALLED_UPLOAD_SECONDS` loses its memory to those that wait for some.
 MIN_PROGRESS_BYTES = 16 * 2**10
+# So does one that gains less than this part of its size. At that rate, it would outlast its call.
+MIN_PROGRESS_FRACTION = STALLED_UPLOAD_SECONDS / MAX_CALL_SECONDS
 
 
 class Upload(Protocol):
@@ -34,6 +36,10 @@ class _Body:
     checked_bytes: float = -math.inf  # `received_bytes` at the last check for stalls, unless it waited since.
     is_reserved: bool = False  # Its missing bytes count as held, so it is never paused.
     is_complete: bool = False
+
+    def is_stalled(self) -> bool:
+        min_bytes = max(MIN_PROGRESS_BYTES, MIN_PROGRESS_FRACTION * self.size_bytes)
+        return self.received_bytes - self.checked_bytes < min_bytes
 
     def count_held_bytes(self) -> int:
         return self.size_bytes if self.is_reserved else self.received_bytes
@@ -129,7 +135,7 @@ class UploadAdmission:
             is_reading = not (body.is_complete or upload in self.waiting or upload in self.paused)
             if not (is_reading and self.paused):
                 body.checked_bytes = -math.inf
-            elif body.received_bytes - body.checked_bytes < MIN_PROGRESS_BYTES:
+            elif body.is_stalled():
                 upload.refuse_upload()
             else:
                 body.checked_bytes = body.received_bytes

@@ -5,6 +5,7 @@ import contextlib
 import random
 import ssl
 import tracemalloc
+from unittest import mock
 
 import pytest
 import uvloop
@@ -132,6 +133,27 @@ def test_stalled_uploads_lose_their_memory_to_one_that_waits(tmp_path, monkeypat
                 server.uploads._refuse_stalled_uploads()
             assert (await upload).status == 200
             assert [(await reader.readline())[:12] for reader, _ in streams] == [b"HTTP/1.1 503"] * 2
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize(("step_bytes", "is_refused"), [(50_000, True), (2**20, False)])
+def test_large_upload_keeps_scarce_memory_only_at_a_rate_that_completes_it(
+    monkeypatch, step_bytes, is_refused
+):
+    monkeypatch.setattr(upload_admission, "STALLED_UPLOAD_SECONDS", 3600)
+
+    async def run():
+        admission, slow, other = upload_admission.UploadAdmission(2**23), mock.Mock(), mock.Mock()
+        admission.admit_upload(slow, 2**23)
+        assert admission.record_received_bytes(slow, received_bytes := 2**22 + 1)
+        admission.admit_upload(other, 2**20)
+        admission.skip_wait(other)
+        assert not admission.record_received_bytes(other, 1)
+        admission._refuse_stalled_uploads()
+        admission.record_received_bytes(slow, received_bytes + step_bytes)
+        admission._refuse_stalled_uploads()
+        assert slow.refuse_upload.called == is_refused
 
     uvloop.run(run())
 
