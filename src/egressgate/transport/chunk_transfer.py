@@ -85,7 +85,7 @@ async def deliver_files(
     race = ReplicaRace(urls, path.round_trip_seconds, asyncio.get_running_loop().time(), record_progress)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads])
     await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)
-    path.has_lost_large_range = False
+    path.record_completion()
 
 
 async def download_chunks(

@@ -134,6 +134,16 @@ class DeliveryPath:
     max_range_length: int = MAX_DELIVERY_CHUNK_COUNT  # Lower after a 413.
     # A proxy may close the connection before its 413 can be read. This lasts until an upload is complete.
     has_lost_large_range: bool = False
+    has_needed_short_ranges: bool = (
+        False  # Such an upload was completed, and no large range has passed since.
+    )
+
+    def record_completion(self) -> None:
+        """An outage may explain one upload that only short ranges completed. A second one counts as a 413."""
+        if self.has_lost_large_range and self.has_needed_short_ranges:
+            self.max_range_length = PROXY_RANGE_LENGTH
+        self.has_needed_short_ranges |= self.has_lost_large_range
+        self.has_lost_large_range = False
 
     def count_connections(self, chunk_count: int) -> int:
         """Return the number of requests with which an upload of `chunk_count` chunks starts."""
@@ -177,6 +187,7 @@ class DeliveryWindow(TransferWindow):
         self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
     ) -> None:
         super().record_reply(range_length, accepted_count, latency_seconds, unsent_count)
+        self._path.has_needed_short_ranges &= range_length <= PROXY_RANGE_LENGTH
         chunk_count = int(
             2 * WINDOW_SECONDS * accepted_count / max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
         )

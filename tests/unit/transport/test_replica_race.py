@@ -195,16 +195,44 @@ def test_413_for_one_chunk_ends_the_upload():
         shard.upload_files(32)
 
 
-def test_retry_passes_a_proxy_that_resets_large_requests_without_a_413():
-    def reset_large_request(_, chunks):
-        if len(chunks) > PROXY_RANGE_LENGTH:
-            raise UnavailableError("connection reset")
+def reset_large_request(_, chunks):
+    if len(chunks) > PROXY_RANGE_LENGTH:
+        raise UnavailableError("connection reset")
 
+
+def test_retry_passes_a_proxy_that_resets_large_requests_without_a_413():
     shard = Shard()
     shard.check_request = reset_large_request
     with pytest.raises(UnavailableError, match="connection reset"):
         shard.upload_files(LLM_CHUNK_COUNT)
     shard.upload_files(LLM_CHUNK_COUNT)
+
+
+def upload_with_retry(shard, chunk_count):
+    """Return the number of failed uploads."""
+    try:
+        shard.upload_files(chunk_count)
+    except UnavailableError:
+        shard.upload_files(chunk_count)
+        return 1
+    return 0
+
+
+@pytest.mark.parametrize("chunk_count", [ADAPTER_CHUNK_COUNT, LLM_CHUNK_COUNT])
+def test_proxy_that_resets_large_requests_fails_only_the_first_two_nights(chunk_count):
+    shard = Shard()
+    shard.check_request = reset_large_request
+    assert [upload_with_retry(shard, chunk_count) for _ in range(5)] == [1, 1, 0, 0, 0]
+
+
+def test_outages_with_a_large_request_between_them_do_not_shrink_later_requests():
+    shard = Shard()
+    for _ in range(3):
+        shard.check_request = reset_large_request
+        assert upload_with_retry(shard, ADAPTER_CHUNK_COUNT) == 1
+        shard.check_request = lambda *_: None
+        shard.upload_files(ADAPTER_CHUNK_COUNT)
+        assert len(shard.requests) == 1
 
 
 def test_refused_file_ends_the_later_files_and_not_the_earlier_ones():
