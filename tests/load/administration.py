@@ -22,6 +22,8 @@ STOP_SECONDS = 6
 RECOVERY_INTERVAL_SECONDS = 10
 PROPOSAL_INTERVAL_SECONDS = 30
 SMALL_RUN_COUNT = 10
+# A version with such an input cannot be recomputed. The checker requires the owner's command for each erasure.
+ERASED_INPUT_TEXT = "It read payloads that were since erased"
 
 
 def get_config_file(directory: Path, site: str) -> Path:
@@ -64,7 +66,7 @@ class Administrator:
         if (recovery := await self._fetch_result("gate", "recover")) and recovery["successor"]:
             await self.run_command("policy", "resume")
 
-    async def _fetch_result(self, *arguments: object) -> Any:
+    async def _fetch_result(self, *arguments: object, expected_error: str | None = None) -> Any:
         """Repeat the command after each timeout, as the runbooks say. Record a failure, and return None."""
         options = ("--config", self._config_file, "--json", "--timeout", COMMAND_TIMEOUT_SECONDS)
         command = [str(each) for each in (sys.executable, "-m", "egressgate", *arguments, *options)]
@@ -80,7 +82,7 @@ class Administrator:
                 pending_file = self._config_file.parent / "log" / "pending-change.json"
                 if "rotate-key" in arguments and pending_file.exists() and "--resume" not in command:
                     command.append("--resume")
-        if process.returncode:
+        if process.returncode and not (expected_error and expected_error.encode() in output + errors):
             detail = f"{arguments} exited with {process.returncode} at {time.time():.3f}: {output + errors!r}"
             self._recorder.write_event(ClientFailure(self._site, detail))
         return None if process.returncode else json.loads(output)
@@ -136,7 +138,7 @@ class Administrator:
 
     async def verify_versions(self, version_count: int) -> None:
         for version in range(1, version_count + 1):
-            await self.run_command("model", "verify", version)
+            await self._fetch_result("model", "verify", version, expected_error=ERASED_INPUT_TEXT)
 
     async def _rotate_prepared_key(self) -> bool:
         """Finish the rotation once, however many callers wait for it."""

@@ -146,7 +146,8 @@ def test_large_upload_keeps_scarce_memory_only_at_a_rate_that_completes_it(
     async def run():
         admission, slow, other = upload_admission.UploadAdmission(2**23), mock.Mock(), mock.Mock()
         admission.admit_upload(slow, 2**23)
-        assert admission.record_received_bytes(slow, received_bytes := 2**22 + 1)
+        received_bytes = 2**22 + 1
+        assert admission.record_received_bytes(slow, received_bytes)
         admission.admit_upload(other, 2**20)
         admission.skip_wait(other)
         assert not admission.record_received_bytes(other, 1)
