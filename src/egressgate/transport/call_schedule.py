@@ -12,6 +12,7 @@
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
 8. An attempt with chunks is not slow for `chunk_seconds`, is lost later, and gets one copy at a time.
+   It is lost later still for a while after one that counted as lost has advanced again.
    If it `is_raced`, it is never slow once it has left on the direct path.
 
 Safety depends on none of this, because every request is idempotent.
@@ -56,6 +57,7 @@ class ScheduledAttempt(Generic[Target]):
     backoff_seconds: float = 0.0  # Extends the delay of a hedge.
     min_loss_time: float = -math.inf  # Spaces the hedges on a path that is known to be lost.
     min_loss_delay_seconds: float = 0.0  # From the loss time that its connection reports.
+    lost_transfer_seconds: float = math.inf  # Its progress when it last became lost.
     is_overdue: bool = False
     has_connected: bool = False
     progress: RequestProgress | None = None
@@ -66,8 +68,8 @@ class ScheduledAttempt(Generic[Target]):
         if self.progress is None:
             return math.inf
         # A long transfer outlasts a few retransmissions.
-        delay_seconds = max(self.progress.transfer_seconds, self.min_loss_delay_seconds)
-        loss_time = self.progress.loss_time + min(delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        delay_seconds = min(self.progress.transfer_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        loss_time = self.progress.loss_time + max(delay_seconds, self.min_loss_delay_seconds)
         return max(loss_time, self.min_loss_time)
 
     def may_have_arrived(self) -> bool:
@@ -233,6 +235,8 @@ class CallSchedule(Generic[Target]):
     def mark_overdue_attempts(self, now: float, *, is_stall_confirmed: bool) -> None:
         """The caller's own saturation can make an attempt slow, but not lost."""
         for attempt in self._list_pending_attempts():
+            if self._chunk_seconds:
+                self._update_loss_delay(attempt, now)
             is_slow = is_stall_confirmed and self._get_due_time(attempt, now) <= now
             if is_lost := attempt.get_loss_time() <= now:
                 self._history.record_loss(attempt.candidate)
@@ -299,6 +303,14 @@ class CallSchedule(Generic[Target]):
     def record_timeout(self) -> None:
         """Suspect the silent candidates, or calls with short timeouts would all end at the same one."""
         self._history.add_suspects(attempt.candidate for attempt in self.running)
+
+    def _update_loss_delay(self, attempt: ScheduledAttempt[Target], now: float) -> None:
+        latency = self._history.chunk_latency
+        transfer_seconds = attempt.progress.transfer_seconds if attempt.progress else 0.0
+        if transfer_seconds > attempt.lost_transfer_seconds:
+            latency.record_false_loss(now)
+        attempt.min_loss_delay_seconds = min(self._chunk_seconds, latency.get_loss_delay_seconds(now))
+        attempt.lost_transfer_seconds = transfer_seconds if attempt.get_loss_time() <= now else math.inf
 
     def _update_progress_end_time(self, now: float) -> None:
         """Add the time that the new bytes would take at `MIN_SHARED_BYTES_PER_SECOND`."""

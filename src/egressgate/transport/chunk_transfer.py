@@ -201,6 +201,7 @@ class _Transfer:
                     deadline = loop.time() + timeout_seconds
                 if self._race is not None:
                     self._advance_race(self._race, loop.time())
+                    deadline = max(deadline, self._race.transfer_time + timeout_seconds)
             if self._files and self._requests and self._last_error is None:
                 # A request with the same timeout is about to fail, and its error has the server's reason.
                 await self._collect_replies(POLL_INTERVAL_SECONDS)

@@ -24,7 +24,12 @@ from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply, is_chunk_path
 from egressgate.transport.signed import Credentials, ReplyKeyError
 from egressgate.transport.throttling import RequestTooLargeError
-from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_DOWNLOAD_SECONDS, MIN_BYTES_PER_SECOND
+from egressgate.transport.timing import (
+    MAX_CALL_SECONDS,
+    MAX_DOWNLOAD_SECONDS,
+    MIN_BYTES_PER_SECOND,
+    MIN_SHARED_BYTES_PER_SECOND,
+)
 
 # The client of each path, by `Candidate.via`, in the order of preference.
 Paths = Mapping[int | None, HttpClient]
@@ -136,6 +141,8 @@ class ShardClient:
     ) -> Reply:
         """A range of an upload has a `route`, which orders the members and learns where the call is."""
         size_bytes = len(call.request.body)
+        # A first range is sized before the link's rate is known. Its upload ends it if it stops moving.
+        min_bytes_per_second = MIN_BYTES_PER_SECOND if route is None else MIN_SHARED_BYTES_PER_SECOND
         _, reply = await _call_group(
             self._history,
             (route and route.urls) or self._urls,
@@ -147,7 +154,7 @@ class ShardClient:
             fan_out="suspects" if is_probe else "needed",
             operation=(call.request.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
             fails_fast=self._fails_fast,
-            max_timeout_seconds=MAX_CALL_SECONDS + size_bytes / MIN_BYTES_PER_SECOND
+            max_timeout_seconds=MAX_CALL_SECONDS + size_bytes / min_bytes_per_second
             if self._fails_fast
             else 0,
             max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,

@@ -8,6 +8,8 @@ A request's time cannot tell a slow replica from a slow uplink or an overloaded 
 3. The upload moves to a replica at which one request was faster than all of its present ones together.
    Connections that share a congested link differ widely, but by less than that.
 4. A request is cancelled and repeated only once another has proved `REPEAT_FACTOR` times as fast again.
+5. Once a connection has recovered from a lasting loss of packets, times mostly show chance. A move or a
+   repeat then needs `CONGESTION_FACTOR` times the proof, and a request is stalled that much later.
 """
 
 import math
@@ -23,6 +25,7 @@ from egressgate.transport.timing import (
 )
 
 REPEAT_FACTOR = 1.5
+CONGESTION_FACTOR = 4
 _MIN_RIVAL_COUNT = 2
 # Of one chunk on a new connection: two for the handshakes, and four for the slow start.
 _NEW_CONNECTION_ROUND_TRIP_COUNT = 6
@@ -45,6 +48,7 @@ class _RunningRequest:
     activity_time: float  # When its bytes last moved, or until when a heartbeat promised the next one.
     transfer_seconds: float = 0.0
     has_trial: bool = False
+    is_losing_packets: bool = False
 
 
 class _Sample(NamedTuple):
@@ -62,6 +66,7 @@ class ReplicaRace:
         record_progress: Callable[[], None] = lambda: None,
     ) -> None:
         """`record_progress` is called whenever a request is seen to be alive."""
+        self.transfer_time = -math.inf  # When the bytes of any request last moved.
         self._urls = list(urls)
         self._round_trip_seconds = round_trip_seconds
         self._record_progress = record_progress
@@ -70,6 +75,7 @@ class ReplicaRace:
         self._trial_time = now + self._min_delay_seconds
         self._requests: dict[RangeRoute, _RunningRequest] = {}
         self._samples: dict[str, _Sample] = {}  # The last reply of each URL.
+        self._proof_factor = 1
 
     def start_request(self, chunk_count: int, start_time: float, *, is_trial: bool = False) -> RangeRoute:
         urls = self._urls
@@ -93,7 +99,7 @@ class ReplicaRace:
         if route.is_raced:
             if route.urls[0] == self._urls[0]:  # After a failure, another replica has replied.
                 self._prefer_url(route.url)
-        elif self._compute_gain(sample, now) > self._count_rivals():
+        elif self._compute_gain(sample, now) > self._proof_factor * self._count_rivals():
             self._prefer_url(route.url)
         elif route.url not in self._samples and sample.latency_seconds < self._min_delay_seconds:
             self._trial_time = now  # Its new connection may explain that time, so it gets a second trial.
@@ -106,6 +112,11 @@ class ReplicaRace:
             progress = route.monitor.read_progress()
             if progress is None or progress.send_time is None:
                 continue
+            if progress.transfer_seconds > request.transfer_seconds:
+                self.transfer_time = now
+                if request.is_losing_packets:
+                    self._proof_factor = CONGESTION_FACTOR
+            request.is_losing_packets = progress.loss_time + MIN_CHUNK_OVERDUE_SECONDS / 2 <= now
             # A proxy acknowledges bytes before it has forwarded them.
             if progress.transfer_seconds > request.transfer_seconds or progress.is_acknowledged is None:
                 request.transfer_seconds = progress.transfer_seconds
@@ -148,7 +159,7 @@ class ReplicaRace:
         request = self._requests[route]
         # A stalled request needs less proof, so the sample's start-up time is not multiplied.
         round_trip_count = _NEW_CONNECTION_ROUND_TRIP_COUNT if self._is_stalled(route, now) else 0
-        factor = REPEAT_FACTOR * self._count_rivals()
+        factor = REPEAT_FACTOR * self._proof_factor * self._count_rivals()
         has_left = route.is_raced and route.url == route.urls[0] != self._urls[0]
         delay_seconds = 0.0 if has_left and not round_trip_count else self._min_delay_seconds
         for url, sample in self._samples.items():
@@ -179,10 +190,10 @@ class ReplicaRace:
 
     def _is_stalled(self, route: RangeRoute, now: float) -> bool:
         silence_seconds = now - self._requests[route].activity_time
-        return silence_seconds > MIN_CHUNK_OVERDUE_SECONDS + 2 * self._round_trip_seconds
+        return silence_seconds > self._proof_factor * MIN_CHUNK_OVERDUE_SECONDS + 2 * self._round_trip_seconds
 
     def _is_suspect(self, route: RangeRoute, now: float) -> bool:
-        is_late = now > self._requests[route].start_time + MAX_CHUNK_OVERDUE_SECONDS
+        is_late = now > self._requests[route].start_time + self._proof_factor * MAX_CHUNK_OVERDUE_SECONDS
         return is_late or self._is_stalled(route, now)
 
     def _prefer_url(self, url: str) -> None:

@@ -1,0 +1,91 @@
+"""A gate's upload on a link that is very slow, or that loses many packets, in virtual time."""
+
+import asyncio
+import math
+import random
+
+import pytest
+
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.call_schedule import CallSchedule
+from egressgate.transport.group_client import ShardClient
+from egressgate.transport.interfaces import RequestProgress, Response
+from egressgate.transport.replica_race import RangeRoute, ReplicaRace
+from egressgate.transport.rpc import Call, Endpoint
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MIN_BYTES_PER_SECOND
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
+from tests.unit.transport.support import Text
+from tests.unit.transport.test_replica_race import ADAPTER_CHUNK_COUNT, URLS, Shard, compute_link_seconds
+
+SLOW_MBIT = 0.1
+
+
+def test_first_adapter_on_a_very_slow_link_is_not_cancelled_while_it_moves():
+    shard = Shard(SLOW_MBIT)
+    assert shard.upload_files(ADAPTER_CHUNK_COUNT) > MAX_CALL_SECONDS
+    assert shard.count_sent_chunks() <= ADAPTER_CHUNK_COUNT + 1
+
+
+def test_call_with_an_adapter_outlasts_its_transfer_on_a_very_slow_link():
+    class SlowLink:
+        async def send_request(self, _url, request, timeout_seconds):
+            request.monitor.read_progress = lambda: RequestProgress(
+                0.0, get_loop_seconds() / link_seconds * len(request.body) / MIN_BYTES_PER_SECOND
+            )
+            await asyncio.sleep(link_seconds)
+            assert link_seconds < timeout_seconds
+            return Response(200, Call(endpoint, Text("stored"), None).request.body)
+
+    link_seconds = compute_link_seconds(ADAPTER_CHUNK_COUNT + 1, SLOW_MBIT)
+    endpoint = Endpoint("/v1/test-chunks", Text, Text, 2**21)
+    call = Call(endpoint, Text("a" * ADAPTER_CHUNK_COUNT * CHUNK_SIZE_BYTES), None)
+    client = ShardClient(SlowLink(), URLS, None, fails_fast=True)
+    reply = client.send_call(call, CALL_TIMEOUT_SECONDS, route=RangeRoute(URLS, is_raced=True))
+    assert run_simulation(reply) == Text("stored")
+
+
+def start_call(history, now):
+    """Return a function that reports the first attempt's progress, and returns the number of attempts."""
+
+    def report_progress(time, transfer_seconds, loss_time):
+        schedule.record_progress(attempt, RequestProgress(now, transfer_seconds, loss_time=loss_time))
+        schedule.mark_overdue_attempts(time, is_stall_confirmed=True)
+        schedule.start_due_attempts(time)
+        return len(schedule.running)
+
+    schedule = CallSchedule(history, list(map(Candidate, URLS)), math.inf, chunk_seconds=6, is_raced=True)
+    (attempt,) = schedule.start_due_attempts(now)
+    return report_progress
+
+
+@pytest.mark.parametrize(
+    ("has_recovered", "start_time", "expected_count"), [(True, 5, 1), (False, 5, 2), (True, 100, 2)]
+)
+def test_silent_range_gets_its_copy_later_while_lost_ranges_recover(
+    has_recovered, start_time, expected_count
+):
+    report_progress = start_call(history := CallHistory(random.Random(0)), 0)
+    assert report_progress(1.5, 0.1, 0.3) == 2
+    report_progress(2, *((0.2, 2.2) if has_recovered else (0.1, 0.3)))
+    report_progress = start_call(history, start_time)
+    assert report_progress(start_time + 2, 0.1, start_time + 0.3) == expected_count
+    assert report_progress(start_time + 7, 0.1, start_time + 0.3) == 2
+
+
+@pytest.mark.parametrize(("has_recovered", "is_repeated"), [(True, False), (False, True)])
+def test_range_that_has_recovered_from_lost_packets_is_not_repeated_after_a_lucky_trial(
+    has_recovered, is_repeated
+):
+    race = ReplicaRace(URLS, 0.02, 0)
+    route = race.start_request(5, 0)
+    route.monitor.read_progress = lambda: RequestProgress(0, 0.1, is_acknowledged=False, loss_time=0.3)
+    for now in (0.1, 1.5):
+        race.read_progress(now)
+    assert race.needs_trial(0, 1.5)
+    trial = race.start_request(5, 1.5, is_trial=True)
+    if has_recovered:
+        route.monitor.read_progress = lambda: RequestProgress(0, 0.5, is_acknowledged=False, loss_time=2.2)
+    race.read_progress(2)
+    race.record_reply(trial, 2.5)
+    assert (race.list_overtaken_routes(5) == [route]) == is_repeated
