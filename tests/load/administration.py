@@ -22,7 +22,7 @@ STOP_SECONDS = 6
 RECOVERY_INTERVAL_SECONDS = 10
 PROPOSAL_INTERVAL_SECONDS = 30
 SMALL_RUN_COUNT = 10
-# A version with such an input cannot be recomputed. The checker requires the owner's command for each erasure.
+# Such a version cannot be recomputed. The checker requires the owner's command for each erasure.
 ERASED_INPUT_TEXT = "It read payloads that were since erased"
 
 
