@@ -24,7 +24,7 @@ The shard now also waits for a copy that advances. The fourth case then sent 1.0
 
 **The fifth case became worse.** That link drops a quarter of all packets, because the least windows of its hundreds of connections exceed its queue. The journals now list 1.65 copies in two runs, but count a cancelled request in full.
 The link itself carried 1.17 copies, against 1.06 with 0.6.0, and the last site took 52 to 53 s, where all but one had taken under 49 s. The race cancelled a fifth of the hedged chunks.
-The others probably belong to connections that were silent for over a second, which `call_schedule.py` takes for lost, and whose requests are now larger. A longer wait there would delay the failover from a dead replica; it was not tried.
+The others probably belong to connections that were silent for over a second, which `call_schedule.py` takes for lost, and whose requests are now larger. A longer wait there would delay the failover from a dead replica. The last section follows this up.
 
 | Rejected | Why |
 | --- | --- |
@@ -88,3 +88,23 @@ The target of 1.41 s is missed. About 0.25 s pass before the first chunk, for th
 
 These receivers do no work, so the table omits the gain of one request, which is the shard's CPU time. BBR's start overshoots a queue, which accounts for all above 1.04.
 A smaller send buffer prevents half of that, but `SO_SNDBUF` ends the kernel's tuning for the connection's life, and the next file may be large.
+
+## What an independent tester (a model) found
+
+**The fifth case.** A log of each hedge confirmed the guess: 542 of 544 followed a "lost" connection, which mostly went on afterwards. A dead replica never does that, so that recovery is now the evidence of congestion.
+A gate that has seen it waits 6 s for a silent connection, for the next minute. Within one upload, the race then needs four times the proof. The failover from a dead replica is unchanged until then.
+
+| 64 sites, one run for each figure, on a busy machine | Copies on the vendor's links | Chunks repeated before a probe, of 4,160 | Last site, s |
+| --- | --- | --- | --- |
+| 0.6.0 | 1.04 | 978 | 49.0 |
+| Before | 1.22 | 2,446 | 53.5 |
+| The longer wait alone | 1.16, 1.18 | 1,665, 1,440 | 52.3, 52.5 |
+| The race's proof too | 1.14, 1.11 | 725, 739 | 51.6, not recorded |
+
+Copies are the shapers' bytes over three times the payloads. **A gap to 0.6.0 remains.** In the last run, the gates' ports received 1.10 copies, of which 0.05 were whole ranges, mostly repeated after a probe.
+The replicas' ports received 2.22, of which 0.11 were copies that a replica fetched although it was also sent the ranges.
+
+**A proxy that resets** a body over 1 MiB made each night's adapter fail 11 times, on every path to every replica, because the gate forgot the reset after each upload. The second such upload in a row now counts as a 413.
+
+**At 128 kbit/s,** the first adapter's request was cancelled after 60 s while it still moved. The upload took 220 s and 3.2 copies, against 92 to 119 s with 0.6.0. Moving bytes now restart that timeout, and it took 110 s and 1.6 copies.
+At 500 kbit/s both versions took about 20 s.

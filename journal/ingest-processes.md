@@ -81,3 +81,12 @@ The slow one is probably the first, which arrives together with 340 nights that 
 
 - Page faults for large bodies were expected to cost as much as TLS. They were 2 to 6% of a worker's time, while filling the page cache was 35%.
 - Choosing the worker with the fewest unread messages was expected to avoid a paused one. In a burst every worker has some, so one that has missed a check is now passed over too.
+
+## What an independent tester (a model) found
+
+- Under a flood of connections, workers at a quarter of their speed were killed as silent. Sockets filled their control sockets, so no request for a report fitted. A worker now also reports while it reads sockets.
+- With 30 connections to each worker that sent 4 MB and then 10 KB/s, no other file arrived for 100 s. While memory is scarce, a body must now advance fast enough to end within a call. The same load then delayed a file by 10 s.
+- A certificate with the unit `ingest` had the workers' role. The product issues none, but another PKI could. A worker now drops that identity.
+
+Nothing was lost or answered wrongly. After each of 12 receipts, the replicas were killed, and their ext4 images were copied without the page cache: all three had the file.
+Four runs of 50 s had killed, paused and slowed workers, killed state processes, simulated power losses and erasures under load. The history checker and the check of the send journals found no violation.
