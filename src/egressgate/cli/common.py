@@ -8,6 +8,7 @@ import json
 import os
 import re
 import sys
+import typing
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,7 +17,6 @@ from typing import Annotated, Any, TextIO
 import msgspec
 import typer
 from typer.core import TyperCommand
-from typer.models import TyperPath
 
 from egressgate.lineage.lazy_list import LazyList
 from egressgate.transport.redaction import URL_PREFIX
@@ -76,11 +76,17 @@ class OutputState:
 output_state = OutputState()
 
 
+def _contains_path_type(annotation: object) -> bool:
+    return annotation is Path or any(map(_contains_path_type, typing.get_args(annotation)))
+
+
 class _Command(TyperCommand):
     def invoke(self, context: Any) -> Any:
         """A URL would become a local path with its credentials, so the message omits it."""
+        annotations = typing.get_type_hints(self.callback)  # Typer's own types differ between its versions.
         for parameter in self.params:
-            value = context.params.get(parameter.name) if isinstance(parameter.type, TyperPath) else None
+            is_path = _contains_path_type(annotations.get(parameter.name or ""))
+            value = context.params.get(parameter.name) if is_path else None
             paths = value if isinstance(value, list | tuple) else [value]
             if any(path is not None and URL_PREFIX.match(os.fspath(path)) for path in paths):
                 raise typer.BadParameter("must be a local path, not a URL", context, parameter)
