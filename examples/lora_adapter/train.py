@@ -112,29 +112,34 @@ def train_adapter(
     return accuracies
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+def create_parser(docstring: str) -> argparse.ArgumentParser:
+    """Return a parser with the options that train_language_model.py has too."""
+    parser = argparse.ArgumentParser(description=docstring.partition("\n")[0])
     parser.add_argument("directory", type=Path, help="a new directory, for the cluster and the adapter")
     parser.add_argument("--data", type=Path, help="CUAD's unpacked data.zip; by default it is downloaded")
     parser.add_argument("--epsilon", default="8", help="each site's budget for the quarter")
     parser.add_argument("--weeks", type=int, choices=range(1, len(SUNDAYS) + 1), default=len(SUNDAYS))
-    parser.add_argument("--sites", type=int, default=4)
-    arguments = parser.parse_args()
-    if arguments.sites < 1:
-        parser.error("--sites must be at least 1")
+    return parser
+
+
+def load_dataset(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> cuad.Dataset:
     if arguments.directory.exists():
         parser.error(f"{arguments.directory} exists; the example needs a new cluster with its whole budget")
     if arguments.data and not all((arguments.data / name).is_file() for name in cuad.FILE_NAMES):
         parser.error(f"--data must be a directory with {' and '.join(cuad.FILE_NAMES)}")
-    return arguments
+    return cuad.read_dataset(arguments.data or cuad.download_dataset(arguments.directory / "data"))
 
 
 def main() -> None:
-    arguments = parse_arguments()
+    parser = create_parser(__doc__)
+    parser.add_argument("--sites", type=int, default=4)
+    arguments = parser.parse_args()
+    if arguments.sites < 1:
+        parser.error("--sites must be at least 1")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     transformers.logging.disable_progress_bar()
     torch.set_num_threads(1)  # Sites run in parallel, and OpenMP's spinning threads stall on a busy machine.
-    dataset = cuad.read_dataset(arguments.data or cuad.download_dataset(arguments.directory / "data"))
+    dataset = load_dataset(parser, arguments)
     print(
         f"{len(dataset.type_names)} clause types, {len(dataset.training_contracts)} contracts at "
         f"{arguments.sites} sites, {len(dataset.test_clauses):,} test clauses",

@@ -1,7 +1,8 @@
-"""The worked example on generated text in CUAD's format, with the real base model and a real cluster."""
+"""The worked examples on generated text in CUAD's format, with a real cluster."""
 
 import importlib.util
 import json
+import os
 import random
 import runpy
 import shutil
@@ -16,6 +17,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from egressgate.cluster.control import Cluster
+from egressgate.cluster.ports import allocate_ports
 
 SCRIPT = Path(__file__).parents[2] / "examples/lora_adapter/train.py"
 # No clause resembles the name of its type, so only a trained adapter can classify it.
@@ -38,7 +40,12 @@ def write_dataset(data_directory: Path, contract_count: int, test_contract_count
     (data_directory / "test.json").write_text(json.dumps({"data": documents[:test_contract_count]}))
 
 
-@pytest.mark.skipif(importlib.util.find_spec("peft") is None, reason="needs the example's requirements.txt")
+needs_peft = pytest.mark.skipif(
+    importlib.util.find_spec("peft") is None, reason="needs the example's requirements.txt"
+)
+
+
+@needs_peft
 def test_adapter_learns_from_releases_and_no_process_remains(tmp_path: Path) -> None:
     write_dataset(tmp_path, contract_count=40, test_contract_count=16)
     # A gate's noise has no seed, so this epsilon makes it too small to change a prediction.
@@ -52,6 +59,46 @@ def test_adapter_learns_from_releases_and_no_process_remains(tmp_path: Path) -> 
     assert (accuracies["0"], accuracies["4"]) == (0, 1)
     tensors = load_file(tmp_path / "run/adapter/adapter_model.safetensors")
     assert len(tensors) == 24 and all(tensor.any() for tensor in tensors.values())
+    assert all(node.pid is None for node in Cluster(tmp_path / "run/cluster").get_status())
+
+
+def write_random_model(model_directory: Path) -> None:
+    """Write a Llama with two layers of width 32, and a tokenizer that knows the templates' words."""
+    import tokenizers
+    import torch
+    import transformers
+
+    words = ["<eos>", "<unk>", *sorted({*" ".join(TEMPLATES_BY_TYPE.values()).split()})]
+    vocabulary = {word: index for index, word in enumerate(words)}
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, "<unk>"))
+    tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
+    transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizer, eos_token="<eos>").save_pretrained(
+        model_directory
+    )
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 2}
+    torch.manual_seed(0)
+    config = transformers.LlamaConfig(vocab_size=len(words), initializer_range=0.2, **sizes)
+    transformers.LlamaForCausalLM(config).save_pretrained(model_directory)
+
+
+@needs_peft
+def test_language_model_learns_through_the_accumulator(tmp_path: Path) -> None:
+    write_dataset(tmp_path, contract_count=40, test_contract_count=16)
+    write_random_model(tmp_path / "model")
+    options = ("--data", tmp_path, "--model", tmp_path / "model", "--port", str(allocate_ports(1)[0]))
+    command = [sys.executable, SCRIPT.with_name("train_language_model.py"), tmp_path / "run", *options]
+    process = subprocess.run(
+        [*command, "--epsilon", "1000000", "--weeks", "2"],
+        capture_output=True,
+        text=True,
+        env=os.environ | {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1"},
+    )
+    assert process.returncode == 0, process.stderr
+    # peft has loaded the pulled file for each later loss.
+    losses = json.loads(process.stdout)
+    assert losses[0] - 0.01 > losses[1] > losses[2] + 0.01
+    outcome_files = [path for path in (tmp_path / "run/outcomes").rglob("*") if path.is_file()]
+    assert sorted(path.name for path in outcome_files) == ["_SUCCESS", "_SUCCESS", "sums.egsum", "sums.egsum"]
     assert all(node.pid is None for node in Cluster(tmp_path / "run/cluster").get_status())
 
 
