@@ -10,20 +10,26 @@ import numpy as np
 import pytest
 
 from egressgate.cluster.ports import allocate_ports
-from egressgate.errors import UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Plan, Query
-from egressgate.releaser import AccumulatorClient
+from egressgate.releaser import AccumulatorClient, OutcomeWriter, compute_totals
 from egressgate.releaser.accumulator import messages
 from egressgate.releaser.accumulator.config import TrainerConfig
 from egressgate.releaser.accumulator.connection import TrainerConnection
 from egressgate.releaser.accumulator.timing import CONNECTION_TIMEOUT_SECONDS
+from egressgate.releaser.options import SummedTables
 from egressgate.releaser.parts.tensor_format import CellLayout
+from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.config import load_config
 from egressgate.transport.tls import create_client_context
 from tests.support.accumulator import AccumulatorSite, add_accumulator, choose_window
 from tests.support.cluster import SITE, run_cli
 
 WEDNESDAY, SUNDAY = datetime.date(2030, 2, 6), datetime.date(2030, 2, 10)
+COUNT_PLAN = Plan(
+    privacy_unit="contract_id",
+    queries=(Query(name="contracts", kind="count", table="gradients", clip_norm=1),),
+)
 COUNT_PLAN_TOML = """privacy_unit = "contract_id"
 [[query]]
 name = "contracts"
@@ -41,7 +47,6 @@ def approve_cadence(cluster, tmp_path, cadence):
 
 def test_flush_confirms_no_row_in_the_directory_of_the_former_cadence(cluster, tmp_path):
     """The gate releases neither Wednesday under the weekly plan, nor that Sunday under the daily one."""
-    query = Query(name="contracts", kind="count", table="gradients", clip_norm=1)
     approve_cadence(cluster, tmp_path, "day")
     add_accumulator(cluster, tmp_path / "outcomes")
     site = AccumulatorSite(cluster, tmp_path / "outcomes")
@@ -56,9 +61,7 @@ def test_flush_confirms_no_row_in_the_directory_of_the_former_cadence(cluster, t
                 assert client.find_missing_units(["a"]) == ["a"]
                 assert client.add_row({"contract_id": "a"})
             site.seal_day(expected_window + offset)
-            totals = site.read_totals(
-                expected_window + offset, Plan(privacy_unit="contract_id", queries=(query,))
-            )
+            totals = site.read_totals(expected_window + offset, COUNT_PLAN)
             assert totals.diagnostics.queries["contracts"].unit_count == 1
 
 
@@ -70,6 +73,23 @@ def test_node_move_changes_the_gate_urls_of_the_accumulator(cluster, tmp_path):
     assert any(path.endswith(node_file) for path in move["changed_files"])
     config = tomllib.loads((cluster.get_config("owner").parent / node_file).read_text())
     assert config["gate_urls"][2] == f"https://{address}"
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/unknown_file_in_summed_table.md")
+def test_file_of_an_unknown_format_in_a_summed_table_holds_back_no_day(tmp_path):
+    (table_directory := tmp_path / f"{SUNDAY}/_tables/gradients").mkdir(parents=True)
+    (table_directory / "rows.avro").write_bytes(b"Obj\x01")
+    OutcomeWriter(tmp_path, SUNDAY).mark_complete()
+    key = generate_signing_key("site/accumulator", KeyType.ED25519).verifier
+    totals = compute_totals(
+        COUNT_PLAN,
+        tmp_path,
+        unit_matching="normalized",
+        is_unattended=True,
+        summed_tables=SummedTables("site", ("gradients",), key.encode()),
+        window=SUNDAY,
+    )
+    assert totals.diagnostics.causes == {"unsummed_file": 1}
 
 
 @contextlib.contextmanager

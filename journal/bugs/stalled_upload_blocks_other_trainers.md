@@ -1,0 +1,15 @@
+# One stalled upload blocked every other trainer
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** While one trainer was paused inside a float64 row of 33,554,432 values, no other row was read until its connection timed out after 30 s.
+
+**Cause.** The row buffers have 12 bytes for each value, which fit one such row. All tables also shared one pool, while each request applied its own table's limit, so a narrow table waited whenever a wide one used 256 MiB.
+
+**Fix.** Two buffers always fit, and each table has its own pool.
+
+**Open.** Two stalled float64 uploads, three of float32 or six of bfloat16 still fill a pool, and a slow upload is never ended. Ending the slowest upload for a waiting one would remove that.
+
+**Test.** `test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another`.
+
+**Cost.** 16 bytes for each value in place of 12, for float64 rows only.
