@@ -10,6 +10,6 @@
 
 **Open.** Two stalled float64 uploads, three of float32 or six of bfloat16 still fill a pool, and a slow upload is never ended. Ending the slowest upload for a waiting one would remove that.
 
-**Test.** `test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another`.
+**Test.** `test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another`. `test_two_stalled_uploads_block_no_row` is expected to fail.
 
 **Cost.** 16 bytes for each value in place of 12, for float64 rows only.

@@ -26,6 +26,7 @@ from tests.support.accumulator import AccumulatorSite, add_accumulator, choose_w
 from tests.support.cluster import SITE, run_cli
 
 WEDNESDAY, SUNDAY = datetime.date(2030, 2, 6), datetime.date(2030, 2, 10)
+VALUE_COUNTS = {"gradients": 2**25, "probes": 10}  # By table.
 COUNT_PLAN = Plan(
     privacy_unit="contract_id",
     queries=(Query(name="contracts", kind="count", table="gradients", clip_norm=1),),
@@ -113,8 +114,8 @@ def stall_upload(trainer_file, window, value_count):
         yield
 
 
-def test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another(create_cluster, tmp_path):
-    value_counts = {"gradients": 2**25, "probes": 10}
+@pytest.fixture(scope="module")
+def wide_accumulator(create_module_cluster, tmp_path_factory):
     queries = tuple(
         Query(
             name=table,
@@ -125,18 +126,34 @@ def test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another(create_clus
             encoding="int8",
             clip_norm=1,
         )
-        for table, value_count in value_counts.items()
+        for table, value_count in VALUE_COUNTS.items()
     )
-    cluster, window = create_cluster(plan=Plan(privacy_unit="contract_id", queries=queries)), choose_window()
-    add_accumulator(cluster, tmp_path / "outcomes", "--table", "gradients", "--table", "probes")
-    with AccumulatorSite(cluster, tmp_path / "outcomes").run_accumulator() as accumulator:
-        for table, value_count in value_counts.items():
-            # The client's timeout ends before the accumulator closes the stalled connection.
-            client = AccumulatorClient(
-                accumulator.trainer_file, window, table, timeout_seconds=CONNECTION_TIMEOUT_SECONDS * 0.8
-            )
-            with (
-                contextlib.closing(client),
-                stall_upload(accumulator.trainer_file, window, value_counts["gradients"]),
-            ):
-                assert client.add_row({"contract_id": "a", "gradient": np.zeros(value_count)})
+    cluster = create_module_cluster(plan=Plan(privacy_unit="contract_id", queries=queries))
+    directory = tmp_path_factory.mktemp("outcomes")
+    add_accumulator(cluster, directory, "--table", "gradients", "--table", "probes")
+    with AccumulatorSite(cluster, directory).run_accumulator() as accumulator:
+        yield accumulator
+
+
+def add_row_beside_stalled_uploads(trainer_file, table, stalled_count, timeout_seconds):
+    """`timeout_seconds` must end before the accumulator closes the stalled connections."""
+    window = choose_window()
+    with contextlib.ExitStack() as stack:
+        for _ in range(stalled_count):
+            stack.enter_context(stall_upload(trainer_file, window, VALUE_COUNTS["gradients"]))
+        client = AccumulatorClient(trainer_file, window, table, timeout_seconds=timeout_seconds)
+        stack.callback(client.close)
+        return client.add_row({"contract_id": "a", "gradient": np.zeros(VALUE_COUNTS[table])})
+
+
+@pytest.mark.parametrize("table", VALUE_COUNTS)
+def test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another(wide_accumulator, table):
+    trainer_file = wide_accumulator.trainer_file
+    assert add_row_beside_stalled_uploads(trainer_file, table, 1, 0.8 * CONNECTION_TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal/bugs/stalled_upload_blocks_other_trainers.md"
+)
+def test_two_stalled_uploads_block_no_row(wide_accumulator):
+    assert add_row_beside_stalled_uploads(wide_accumulator.trainer_file, "gradients", 2, 3)
