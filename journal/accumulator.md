@@ -110,3 +110,18 @@ Taking stripes before a unit instead of after it gained nothing: the thread with
 
 For the second input, `benchmarks.wide_vectors` reports a difference from NumPy: 46 values differ by one grid unit, where it allows 35. NumPy adds the squares in another order.
 The totals equal those of the kernel on one thread.
+
+## An independent check
+
+An independent tester (a model) ran these on real processes. It found [a loss after a change of cadence](bugs/flush_confirms_rows_for_former_cadence.md), [a failing `node move`](bugs/node_move_fails_beside_accumulator.md),
+[blocked trainers](bugs/stalled_upload_blocks_other_trainers.md) and [a held day](bugs/unknown_file_in_summed_table.md).
+
+| Check | Result |
+| --- | --- |
+| 130 days, 54 of them in MinIO, each with three trainers, one or two accumulators, up to four random kills, pauses, reloads, failing writes or store outages, and a racing seal. Each row marked its unit and its attempt in the totals | Each confirmed unit counted once, with the row that was told it had won |
+| 201 random plans in one process, with two filtered queries, clip norms from 1e-30 to 1e30, up to 600,001 values, and extreme values of five types | No unit moved a total by more than its clip norm. The totals equalled those of files, for any number of threads |
+| 700 requests with inconsistent layouts and random bytes | Each was refused as bad input, or stayed within the bound |
+| 52 spellings and types of a unit, under four unit settings | As many units as in files |
+| One flipped bit in each byte of a part | Refused, or the same totals. The releaser does not read the units or the nonce |
+
+The limit on open sums is not strict: windows that load at the same time each find room. Five trainers with five windows of 41,943,040 values kept five sums, in 2.2 GiB.
