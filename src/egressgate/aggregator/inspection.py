@@ -27,7 +27,7 @@ from egressgate.aggregator.results import (
 )
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
-from egressgate.aggregator.version_attempt import count_exclusions, fetch_parent_files
+from egressgate.aggregator.version_attempt import count_exclusions, open_parent
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
@@ -164,8 +164,6 @@ async def _rebuild_version(
         await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
         if recipe is None:
             files = await session.model_log_client.fetch_files(logged)
-        else:
-            parent = await fetch_parent_files(session, history, logged.manifest.parent_version)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
     manifest, statistics = logged.manifest, []
@@ -181,7 +179,13 @@ async def _rebuild_version(
     )
     if recipe is not None:
         staleness = compute_staleness(history.manifests, manifest.parent_version, recipe.algorithm)
-        output = await build_merge(header, source, parent, staleness, scan_version, count_exclusions(payload))
+        async with (
+            session.limit_duration("recomputing the version"),
+            open_parent(session, history, manifest.parent_version) as parent,
+        ):
+            output = await build_merge(
+                header, source, parent, staleness, scan_version, count_exclusions(payload)
+            )
         rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
         rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), files)

@@ -1,6 +1,8 @@
 """The operator's client of the model log. It verifies every reply against a witnessed checkpoint."""
 
 import contextlib
+import functools
+import itertools
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -51,8 +53,9 @@ from egressgate.lineage.version_payload import (
     decode_version_payload,
 )
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count, upload_chunks
+from egressgate.transport.concurrency import transfer_files
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.progress import report_progress
+from egressgate.transport.progress import ProgressCounter, report_progress
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
 MAX_USAGE_BYTES = 60 * 2**20
@@ -181,9 +184,7 @@ class ModelLogClient:
         request = vendor.VersionRequest(version=version.entry.version)
         payload = (await self.call_leader(vendor.DESCRIBE_VERSION, request)).payload
         if isinstance(payload, PayloadFile):
-            data = bytearray(payload.size_bytes)
-            await self._download_chunks(version, None, payload, memoryview(data))
-            return bytes(data)
+            return bytes(await self._download_files(version, None, [payload]))
         return payload
 
     async def fetch_usage(self, version: LoggedVersion) -> FleetUsage:
@@ -208,30 +209,31 @@ class ModelLogClient:
         return ModelFiles(await self.fetch_model(version), bytes(await self.fetch_optimizer_state(version)))
 
     async def _download_files(
-        self, version: LoggedVersion, stored: FileVersion, files: Sequence[PayloadFile]
+        self, version: LoggedVersion, stored: FileVersion | None, files: Sequence[PayloadFile]
     ) -> bytearray:
-        """Return the concatenated contents of `files`."""
-        content, offset = bytearray(sum(file.size_bytes for file in files)), 0
-        for file in files:
-            with memoryview(content)[offset : (offset := offset + file.size_bytes)] as part:
-                await self._download_chunks(version, stored.payload_files.index(file), file, part)
+        """Return the concatenated contents of `files`. Without `stored`, that is the leaf's payload."""
+        content = bytearray(sum(file.size_bytes for file in files))
+        starts = list(itertools.accumulate((file.size_bytes for file in files), initial=0))
+        progress = ProgressCounter(f"Reading version {version.entry.version}", files)
+
+        async def download_file(file: PayloadFile) -> None:
+            file_index = None if stored is None else stored.payload_files.index(file)
+
+            async def copy_range(chunks: range) -> None:
+                request = vendor.VersionChunksRequest(
+                    version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
+                )
+                data = (await self.call_leader(vendor.READ_VERSION_CHUNKS, request)).data
+                file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
+                for start in itertools.compress(starts, [file == other for other in files]):
+                    offset = start + file.locate_chunks(chunks).start
+                    content[offset : offset + len(data)] = data
+                progress.add_bytes(len(data))
+
+            await download_chunks(file, copy_range, self._timeout_seconds)
+
+        await transfer_files(files, download_file)
         return content
-
-    async def _download_chunks(
-        self, version: LoggedVersion, file_index: int | None, file: PayloadFile, content: memoryview
-    ) -> None:
-        async def copy_range(chunks: range) -> None:
-            request = vendor.VersionChunksRequest(
-                version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
-            )
-            data = (await self._group.call(vendor.READ_VERSION_CHUNKS, request, self._timeout_seconds)).data
-            file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
-            content[offsets := file.locate_chunks(chunks)] = data
-            report_progress(
-                f"Reading a file of version {version.entry.version}", offsets.stop, file.size_bytes
-            )
-
-        await download_chunks(file, copy_range, self._timeout_seconds)
 
     async def reserve_slot(self, origin: str, min_slot: int) -> int:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
@@ -286,10 +288,10 @@ class ModelLogClient:
     ) -> None:
         """Upload `contents` before `submit_request`, which raises `NotFoundError` if the leader lacks one."""
         for _ in range(MAX_UPLOAD_COUNT):
-            for file, data in contents.items():
-                await self._upload_file(file, data)
+            await self._upload_files(contents)
             with contextlib.suppress(NotFoundError):
                 await call_while_copying(self._group, submit_request, self._timeout_seconds)
+                report_progress("Replicating the version", 0, 0)
                 return
         raise UnavailableError(f"the model log's leader changed after each of {MAX_UPLOAD_COUNT} uploads")
 
@@ -297,17 +299,23 @@ class ModelLogClient:
         request = vendor.VersionSubmission(payload=msgspec.msgpack.encode(version), evidence=evidence)
         await self.call_leader(vendor.SUBMIT_VERSION, request)
 
-    async def _upload_file(self, file: PayloadFile, data: memoryview) -> None:
-        async def send_range(chunks: range) -> list[int]:
-            request = vendor.VersionChunks(
-                file=file, start=chunks.start, data=bytes(data[file.locate_chunks(chunks)])
-            )
-            report_progress(
-                "Uploading a file of the version", file.locate_chunks(chunks).stop, file.size_bytes
-            )
-            return (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
+    async def _upload_files(self, contents: dict[PayloadFile, memoryview]) -> None:
+        progress = ProgressCounter("Uploading the version", contents)
 
-        await upload_chunks(file, send_range, self._timeout_seconds, ())  # A revert's files are stored.
+        async def send_range(file: PayloadFile, chunks: range) -> list[int]:
+            data = bytes(contents[file][file.locate_chunks(chunks)])
+            request = vendor.VersionChunks(file=file, start=chunks.start, data=data)
+            indexes = (await self.call_leader(vendor.UPLOAD_VERSION_CHUNKS, request)).indexes
+            progress.add_bytes(len(data))
+            return indexes
+
+        async def upload_file(file: PayloadFile) -> None:
+            # It starts with a probe, because a revert's files are stored.
+            await upload_chunks(file, functools.partial(send_range, file), self._timeout_seconds, ())
+
+        await transfer_files(contents, upload_file)
+        # The leader answers once the other replicas and the mirror have their copies.
+        report_progress("Replicating the version", 0, progress.total_bytes)
 
     async def report_serials(self) -> None:
         await self._group.report_serials(self._timeout_seconds)

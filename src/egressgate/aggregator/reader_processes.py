@@ -9,7 +9,7 @@ import asyncio
 import os
 import pickle
 import sys
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 from egressgate.aggregator.session import Session, open_session
@@ -18,6 +18,13 @@ from egressgate.node.event_loop import run_event_loop
 from egressgate.transport.error_body import decode_error, encode_error
 
 MAX_PROCESS_COUNT = 8
+_ENVIRONMENT = {
+    # On import, OpenBLAS starts a spinning thread for each core: 2 s of CPU on 32. A reader needs none.
+    "OPENBLAS_NUM_THREADS": "1",
+    # glibc would map, fault and unmap the memory of each reply.
+    "MALLOC_MMAP_THRESHOLD_": str(16 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
+}
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
@@ -25,17 +32,6 @@ Result = TypeVar("Result")
 
 def count_usable_cores() -> int:
     return min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
-
-
-async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
-    """Like `asyncio.gather`, but the first error cancels the other calls, and waits for their ends."""
-    tasks = [asyncio.ensure_future(call) for call in calls]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 async def run_process(
@@ -52,8 +48,7 @@ async def run_process(
         stdin=pipe,
         stdout=pipe,
         pass_fds=[file_descriptor],
-        # On import, OpenBLAS starts a spinning thread for each core: 2 s of CPU on 32. A reader needs none.
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        env=os.environ | _ENVIRONMENT,
     )
     try:
         call = (session.config, session.timeout_seconds, run_job, job, file_descriptor)

@@ -12,13 +12,14 @@ from egressgate.aggregator.approved_plans import fetch_shard_plans
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
-from egressgate.aggregator.reader_processes import count_usable_cores, gather_results, run_process
+from egressgate.aggregator.reader_processes import count_usable_cores, run_process
 from egressgate.aggregator.session import Session
 from egressgate.errors import EgressGateError, InputError
 from egressgate.lineage.algorithms import is_wide_update
 from egressgate.lineage.release_table import ReleaseStore, RowGroups
 from egressgate.lineage.spool import Spool
 from egressgate.privacy.plan import Plan
+from egressgate.transport.concurrency import gather_results
 from egressgate.transport.timing import STRAGGLER_SECONDS
 
 MAX_MEMORY_SPOOL_BYTES = 32 * 2**20  # A smaller spool needs no file.

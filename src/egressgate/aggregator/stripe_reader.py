@@ -18,7 +18,7 @@ from egressgate.aggregator.file_reader import (
     record_failure,
 )
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.reader_processes import count_usable_cores, gather_results, run_process
+from egressgate.aggregator.reader_processes import count_usable_cores, run_process
 from egressgate.aggregator.session import Session
 from egressgate.api.vendor import MAX_SITE_CHUNK_COUNT
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
@@ -36,6 +36,7 @@ from egressgate.lineage.stripes import (
 )
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.transport.call_history import CallHistory
+from egressgate.transport.concurrency import gather_results
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.progress import report_progress
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS

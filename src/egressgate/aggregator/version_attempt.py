@@ -1,8 +1,10 @@
 """Adds one version to the model log: atomically, and idempotently by label."""
 
+import asyncio
+import contextlib
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -22,11 +24,11 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import LABEL_PATTERN, Manifest, find_reverting_version
-from egressgate.lineage.merge import ParentFiles
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_claims import list_claims
+from egressgate.lineage.version_builder import Parent
 from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
@@ -160,11 +162,21 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
     )
 
 
-async def fetch_parent_files(session: Session, history: History, parent_version: int) -> ParentFiles:
-    if parent_version == 0:
-        return ParentFiles(*EMPTY_MODEL_FILES)
-    client, parent = session.model_log_client, history.get_version(parent_version)
-    return ParentFiles(await client.fetch_model(parent), await client.fetch_optimizer_state(parent))
+@contextlib.asynccontextmanager
+async def open_parent(session: Session, history: History, parent_version: int) -> AsyncIterator[Parent]:
+    """Download the parent's model, and then its state while the block runs."""
+    client, parent = session.model_log_client, history.get_version(parent_version) if parent_version else None
+    model = await client.fetch_model(parent) if parent else EMPTY_MODEL_FILES.model
+
+    async def fetch_state() -> bytearray:
+        return await client.fetch_optimizer_state(parent) if parent else bytearray()
+
+    download = asyncio.create_task(fetch_state())
+    try:
+        yield Parent(model, download)
+    finally:
+        download.cancel()
+        await asyncio.gather(download, return_exceptions=True)
 
 
 def check_label(label: str) -> None:

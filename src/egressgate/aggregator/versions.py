@@ -27,7 +27,7 @@ from egressgate.aggregator.version_attempt import (
     add_version,
     check_label,
     count_exclusions,
-    fetch_parent_files,
+    open_parent,
     start_attempt,
 )
 from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdrawal
@@ -403,8 +403,10 @@ async def _compute_merge(
         attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe, excluded_sites
     )
     staleness = compute_staleness(attempt.history.manifests, parent_version, recipe.algorithm)
-    async with session.limit_duration("computing the version"):
-        parent = await fetch_parent_files(session, attempt.history, parent_version)
+    async with (
+        session.limit_duration("computing the version"),
+        open_parent(session, attempt.history, parent_version) as parent,
+    ):
         return await build_merge(
             header, source, parent, staleness, functools.partial(run_scan, session, source)
         )

@@ -24,10 +24,11 @@ def display_progress() -> Iterator[None]:
             shown_text = text
 
     def show_progress(activity: str, done_bytes: int, total_bytes: int) -> None:
-        if total_bytes >= MIN_TOTAL_BYTES:
-            percent = 100 * done_bytes // total_bytes
-            text = f"{escape_lines(activity[:50])}: {percent}% of {total_bytes >> 20:,} MiB"
-            show_text(text if done_bytes < total_bytes else "")
+        if done_bytes >= total_bytes:
+            show_text("")
+        elif total_bytes >= MIN_TOTAL_BYTES:
+            share = f"{100 * done_bytes // total_bytes}% of " if done_bytes else ""
+            show_text(f"{escape_lines(activity[:50])}: {share}{total_bytes >> 20:,} MiB")
 
     token = progress_listener.set(show_progress if sys.stderr and sys.stderr.isatty() else None)
     try:

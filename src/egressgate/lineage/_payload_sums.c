@@ -163,7 +163,7 @@ static PyObject *sum_squares(PyObject *Py_UNUSED(module), PyObject *arguments) {
 }
 
 /* A stripe of a wide update: see stripes.py. Algorithm 6 fixes the order of every operation below. */
-enum { SEGMENT_VALUE_COUNT = 65536, LANE_COUNT = 16, MAX_CENTER_GROUP_COUNT = 64, TILE_VALUE_COUNT = 4096 };
+enum { SEGMENT_VALUE_COUNT = 65536, LANE_COUNT = 32, MAX_CENTER_GROUP_COUNT = 64, TILE_VALUE_COUNT = 2048 };
 
 typedef struct {
     Py_buffer memory, locations, boundaries, counts, center, squares;
@@ -213,11 +213,12 @@ static double sum_block_squares(const double *restrict values) {
     return (folded[0] + folded[2]) + (folded[1] + folded[3]);
 }
 
-/* Sums a group's blocks at `column`, padded with zeros. With `squares`, adds each release's sum of squares there. */
+/* Sums a group's blocks at `column`, padded with zeros. With `squares`, it adds to those of the releases and the group. */
 static int sum_group_blocks(Reader *reader, const Stripe *stripe, int64_t group, int64_t column, double *restrict sums,
                             double *squares) {
     const int64_t *boundaries = stripe->boundaries.buf;
-    _Alignas(32) double values[BLOCK_VALUE_COUNT];
+    _Alignas(64) double values[BLOCK_VALUE_COUNT];
+    double block_squares = 0;
     for (int64_t row = boundaries[group]; row < boundaries[group + 1]; row++) {
         const Payload *payload = (const Payload *)stripe->locations.buf + row;
         double *target = row == boundaries[group] ? sums : values;
@@ -225,10 +226,13 @@ static int sum_group_blocks(Reader *reader, const Stripe *stripe, int64_t group,
         int value_count = decode_block(reader, payload, column, stripe->width, target);
         if (value_count == 0) return errno;
         for (int index = value_count; index < BLOCK_VALUE_COUNT; index++) target[index] = 0;
-        if (squares != NULL) squares[row] += sum_block_squares(target);
+        if (squares != NULL) squares[row] += block_squares = sum_block_squares(target);
         if (target == sums) continue;
         for (int index = 0; index < BLOCK_VALUE_COUNT; index++) sums[index] += values[index];
     }
+    if (squares != NULL)
+        squares[stripe->release_count + group] +=
+            boundaries[group + 1] - boundaries[group] == 1 ? block_squares : sum_block_squares(sums);
     return 0;
 }
 
@@ -256,8 +260,9 @@ static int build_median_network(int count, Comparator *network) {
     return kept_count;
 }
 
-/* The means are finite, so the compiler may use the processor's minimum and maximum. */
+/* The means are finite, and none is -0.0. */
 static void order_lanes(double *restrict low, double *restrict high) {
+#pragma GCC unroll 1 /* GCC 12 would unroll it completely, and then not vectorize it. */
     for (int lane = 0; lane < LANE_COUNT; lane++) {
         double first = low[lane], second = high[lane];
         low[lane] = first < second ? first : second;
@@ -297,22 +302,19 @@ static int compute_medians(Reader *reader, const Stripe *stripe, const int64_t *
 MULTIVERSIONED
 static int add_group_range(Reader *reader, const Stripe *stripe, int64_t start, int64_t end, const double *factors,
                            double *total) {
-    _Alignas(32) double sums[BLOCK_VALUE_COUNT];
+    _Alignas(64) double sums[BLOCK_VALUE_COUNT];
     for (int64_t tile = 0; tile < stripe->width; tile += TILE_VALUE_COUNT) {
-        double *squares = get_squares(stripe, tile), *group_squares = squares + stripe->release_count;
+        double *squares = get_squares(stripe, tile), *residual_squares = squares + stripe->release_count + stripe->group_count;
         for (int64_t group = start; group < end; group++) {
             double count = ((const double *)stripe->counts.buf)[group], factor = factors[group];
             for (int64_t column = tile; column < Py_MIN(tile + TILE_VALUE_COUNT, stripe->width); column += BLOCK_VALUE_COUNT) {
                 int error_number = sum_group_blocks(reader, stripe, group, column, sums, squares);
                 if (error_number) return error_number;
-                group_squares[group] += sum_block_squares(sums);
                 const double *restrict center = (const double *)stripe->center.buf + column;
                 double *restrict totals = total + column;
-                for (int index = 0; index < BLOCK_VALUE_COUNT; index++) {
-                    totals[index] += sums[index] * factor;
-                    sums[index] -= center[index] * count;
-                }
-                group_squares[stripe->group_count + group] += sum_block_squares(sums);
+                for (int index = 0; index < BLOCK_VALUE_COUNT; index++) totals[index] += sums[index] * factor;
+                for (int index = 0; index < BLOCK_VALUE_COUNT; index++) sums[index] -= center[index] * count;
+                residual_squares[group] += sum_block_squares(sums);
             }
         }
     }

@@ -10,10 +10,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from egressgate.lineage.matrices import list_column_ranges, map_parts
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     ModelMetadata,
     WeightType,
+    list_tensor_headers,
     read_header_metadata,
 )
 from egressgate.lineage.tensor_files import BFLOAT16, Tensors, drain_tensors
@@ -28,7 +30,6 @@ MAX_WEIGHTS: dict[WeightType, float] = {
 }
 WEIGHTS_SUFFIX = "/weights"
 _TYPE_KEY = "weight_type"
-_SLICE_VALUE_COUNT = 2**16  # Temporary arrays of this length stay in the cache.
 
 
 def choose_weight_type(value_count: int) -> WeightType:
@@ -37,6 +38,14 @@ def choose_weight_type(value_count: int) -> WeightType:
 
 def read_weight_type(state: bytes | bytearray) -> WeightType:
     return cast(WeightType, read_header_metadata(state).get(_TYPE_KEY, "float64") if state else "float64")
+
+
+def find_widest_weight_type(model: bytes) -> WeightType:
+    """Bound the type of `model` without its state."""
+    names = {
+        header.dtype for name, header in list_tensor_headers(model).items() if DIGEST_PATTERN.fullmatch(name)
+    }
+    return "bfloat16" if names == {"BF16"} else "float32" if names == {"F32"} else "float64"
 
 
 def restore_weights(tensors: Tensors, state: Tensors) -> None:
@@ -63,10 +72,11 @@ def _round_weights(weights: NDArray[Any], weight_type: WeightType) -> NDArray[An
     """Round to nearest even, through float32 as PyTorch does. It saturates, so no update fails a merge."""
     values, limit = weights.reshape(-1), MAX_WEIGHTS[weight_type]
     rounded = np.empty(len(values), np.float32 if weight_type == "float32" else np.uint16)
-    for start in range(0, len(values), _SLICE_VALUE_COUNT):
-        part = values[start : start + _SLICE_VALUE_COUNT].clip(-limit, limit).astype(np.float32)
+
+    def round_columns(columns: slice) -> None:
+        part = values[columns].clip(-limit, limit).astype(np.float32)
         bits = part.view(np.uint32)
-        rounded[start : start + len(part)] = (
-            part if weight_type == "float32" else (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
-        )
+        rounded[columns] = part if weight_type == "float32" else (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
+
+    map_parts(values[None], round_columns, list_column_ranges(values[None]))
     return (rounded if weight_type == "float32" else rounded.view(BFLOAT16)).reshape(weights.shape)

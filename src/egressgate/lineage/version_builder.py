@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -19,7 +19,7 @@ from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
 from egressgate.lineage.model_file import check_file_sizes
 from egressgate.lineage.model_ledger import UsageTree
 from egressgate.lineage.model_metadata import ModelMetadata, read_header_metadata
-from egressgate.lineage.precision import choose_weight_type, drain_files, read_weight_type
+from egressgate.lineage.precision import choose_weight_type, drain_files, find_widest_weight_type
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import DeferralAllowance, SiteReleases
@@ -50,6 +50,12 @@ class VersionHeader:
     salt_seed: bytes
     recipe: Recipe | None = None
     excluded_sites: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Parent:
+    model: bytes
+    optimizer_state: Awaitable[bytearray]  # Only the last step needs it.
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,7 +94,7 @@ class MergeOutput:
 async def build_merge(
     header: VersionHeader,
     source: MergeInput,
-    parent: ParentFiles,
+    parent: Parent,
     staleness: Mapping[int, int],
     run_scan: RunScan,
     logged_reasons: Collection[ExclusionReason] | None = None,
@@ -117,16 +123,16 @@ async def build_merge(
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
+    model, initial_state, max_model_bytes = parent.model, b"", None
+    weight_type = find_widest_weight_type(model)
     if header.parent_version == 0 and recipe.rules.chooses_weight_type:
         queries = (definition.query for definition in selection.definitions.values())
-        value_count = sum(query.size for query in queries if query.kind == "vector_sum")
-        parent = ParentFiles(*drain_files({}, {}, ModelMetadata(), choose_weight_type(value_count)))
-    max_model_bytes, weight_type = None, read_weight_type(parent.optimizer_state)
-    if logged_reasons is not None:
+        weight_type = choose_weight_type(sum(query.size for query in queries if query.kind == "vector_sum"))
+        model, initial_state = drain_files({}, {}, ModelMetadata(), weight_type)
+    if logged_reasons is not None:  # Only a float64 model has the reason "model-full".
         max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
-    screen_updates(
-        selection, parent.model, recipe, staleness, max_model_bytes, source.allowances, weight_type
-    )
+        weight_type = "float64"
+    screen_updates(selection, model, recipe, staleness, max_model_bytes, source.allowances, weight_type)
     if logged_reasons is None:
         _refuse_full_model(selection, source)
     streamed_means = await aggregate_wide_updates(selection, recipe, run_scan)
@@ -136,7 +142,8 @@ async def build_merge(
     statistics_sha256, statistics = compute_version_statistics(
         definitions, covers_wide_values=not recipe.rules.streams_wide_updates
     )
-    files = check_file_sizes(compute_model(definitions, parent, recipe, streamed_means))
+    parent_files = ParentFiles(model, await parent.optimizer_state or initial_state)
+    files = check_file_sizes(compute_model(definitions, parent_files, recipe, streamed_means))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
 

@@ -31,6 +31,7 @@ from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.transport.chunk_transfer import upload_chunks
+from egressgate.transport.concurrency import transfer_files
 from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
 
 GENERATION = 0
@@ -82,9 +83,11 @@ class ModelMirror:
 
     async def stage_files(self, files: Sequence[PayloadFile]) -> None:
         """Put the files of the next leaf on a mirror majority. The largest is likeliest to be refused."""
-        for file in sorted(files, key=lambda each: -each.size_bytes) if self.has_mirror else ():
-            with self._report_mirror_failure():
-                await self._upload_file(self._log.store.state.size, file)
+        with self._report_mirror_failure():
+            await transfer_files(
+                files if self.has_mirror else (),
+                lambda file: self._upload_file(self._log.store.state.size, file),
+            )
 
     async def prepare_witnessing(self, state: LogState) -> None:
         # Every replica can build the genesis entry again from its `bootstrap_file`.

@@ -1,6 +1,7 @@
 """Receives a version's files from the operator, validates the version, and logs it."""
 
 import contextlib
+from collections.abc import Sequence
 
 from egressgate.api import vendor
 from egressgate.api.log import Acknowledgement, Empty
@@ -8,6 +9,7 @@ from egressgate.api.payloads import MissingChunks
 from egressgate.api.usage_evidence import UsageEvidence
 from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
@@ -25,7 +27,9 @@ from egressgate.modellog.usage_evidence import require_evidence
 from egressgate.modellog.version_reader import VersionReader
 from egressgate.modellog.withdrawals import WithdrawalRegistry
 from egressgate.node.payload_store import NoSpaceError
+from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.transport.concurrency import MIN_BYTES_PER_TRANSFER
 from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -79,13 +83,20 @@ class VersionWriter:
             if usage is not None and files:
                 size_bytes = sum(file.size_bytes for file in files)
                 await log.require_space(size_bytes, is_on_leader=True)
-                with log.track_upload(size_bytes):
+                with log.track_upload(size_bytes), open_task_scope() as spawn:
+                    if size_bytes >= MIN_BYTES_PER_TRANSFER:
+                        spawn(self._start_replication(files))
                     await self._mirror.stage_files(files)
                 await log.replicate_files(files, CALL_TIMEOUT_SECONDS)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
             index = await self._commit_version(request.payload, manifest, usage)
         # 3. The mirror stores the leaf, and the witnesses cosign.
         return await log.acknowledge_leaf(index)
+
+    async def _start_replication(self, files: Sequence[PayloadFile]) -> None:
+        """The copies outlast this call, and the next `replicate_files` reports any failure."""
+        with contextlib.suppress(UnavailableError):
+            await self._log.replicate_files(files, CALL_TIMEOUT_SECONDS)
 
     async def _verify_version(
         self, stored: StoredVersion, manifest: Manifest, evidence: UsageEvidence | None

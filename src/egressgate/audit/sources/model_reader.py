@@ -27,7 +27,7 @@ from egressgate.lineage.manifest import Manifest, verify_model_digest
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import GroupClient
-from egressgate.transport.progress import report_progress
+from egressgate.transport.progress import ProgressCounter
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS, draw_backoff_seconds
@@ -111,7 +111,8 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         file = (await await_reply(self._describe_model(request, timeout_seconds))).file
         verify_model_digest(manifest, file.sha256)
 
-        content, done_bytes = io.BytesIO(), 0  # Its value needs no copy.
+        content = io.BytesIO()  # Its value needs no copy.
+        progress = ProgressCounter(f"Reading version {version}", [file])
 
         async def copy_range(chunks: range) -> None:
             request = model_log.ModelChunksRequest(
@@ -121,9 +122,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             data = require_chunk_count(chunks, (await await_reply(reply)).data)
             file.verify_chunks(chunks.start, data)
             content.seek(file.locate_chunks(chunks).start)
-            nonlocal done_bytes
-            done_bytes += content.write(data)
-            report_progress(f"Downloading version {version}", done_bytes, file.size_bytes)
+            progress.add_bytes(content.write(data))
 
         # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
         self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)

@@ -1,0 +1,39 @@
+"""Runs calls concurrently, and leaves none running."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+from egressgate.ledger.payload_file import PayloadFile
+
+# One transfer waits for each request's sync and reply. A link that carries this much is not a slow one.
+MIN_BYTES_PER_TRANSFER = 32 * 2**20
+MAX_TRANSFER_COUNT = 6
+
+Result = TypeVar("Result")
+
+
+async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but the first error cancels the other calls, and waits for their ends."""
+    tasks = [asyncio.ensure_future(call) for call in calls]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def transfer_files(
+    files: Iterable[PayloadFile], transfer_file: Callable[[PayloadFile], Awaitable[None]]
+) -> None:
+    """Transfer each distinct file, the largest first. Large ones are transferred concurrently."""
+    queue = deque(sorted(dict.fromkeys(files), key=lambda file: -file.size_bytes))
+    transfer_count = min(sum(file.size_bytes for file in queue) // MIN_BYTES_PER_TRANSFER, MAX_TRANSFER_COUNT)
+
+    async def transfer_queued_files() -> None:
+        while queue:
+            await transfer_file(queue.popleft())
+
+    await gather_results(transfer_queued_files() for _ in range(max(transfer_count, 1)))
