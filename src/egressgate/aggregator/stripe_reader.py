@@ -24,6 +24,7 @@ from egressgate.api.vendor import MAX_SITE_CHUNK_COUNT
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.lineage._payload_sums import SEGMENT_VALUE_COUNT
 from egressgate.lineage.release_table import Definition
 from egressgate.lineage.spool import Floats, Integers, Spool
 from egressgate.lineage.stripes import (
@@ -42,7 +43,7 @@ from egressgate.transport.progress import report_progress
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 from egressgate.transport.transfer_window import TransferWindow
 
-MIN_BYTES_PER_PROCESS = 128 * 2**20  # A process takes about as long to start as these take to read.
+MIN_BYTES_PER_PROCESS = 96 * 2**20  # A process takes about as long to start as these take to read or write.
 MIN_CHUNKS_PER_PROCESS = 2  # Of each payload. Two processes read the chunk at their boundary.
 
 
@@ -117,6 +118,7 @@ def _describe_file(source: MergeInput, slot: int, generation: int, index: int) -
 def _choose_process_count(payload_sizes_bytes: Integers, segment_count: int) -> int:
     total_bytes = int(payload_sizes_bytes.sum())
     chunk_count = total_bytes // len(payload_sizes_bytes) // CHUNK_SIZE_BYTES
+    total_bytes += segment_count * SEGMENT_VALUE_COUNT * np.dtype(np.float64).itemsize
     limits = (segment_count, total_bytes // MIN_BYTES_PER_PROCESS, chunk_count // MIN_CHUNKS_PER_PROCESS)
     return max(1, min(count_usable_cores(), *limits))
 

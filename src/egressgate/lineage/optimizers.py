@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from egressgate.lineage.matrices import list_column_ranges, map_parts
+from egressgate.lineage.matrices import list_column_ranges
 from egressgate.lineage.precision import WEIGHTS_SUFFIX
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.spool import Floats
@@ -52,11 +52,8 @@ def _apply_adam(gradient: Floats, recipe: Recipe, means: Floats, mean_squares: F
     beta_1, beta_2 = recipe.betas
     # `pow` is not correctly rounded, so it differs between C libraries.
     correction_1, correction_2 = (1 - math.prod([beta] * int(step[0])) for beta in recipe.betas)
-
-    def update_columns(part: slice) -> None:
+    for part in list_column_ranges(gradient[None]):
         values = gradient[part]
         means[part] = beta_1 * means[part] + (1 - beta_1) * values
         mean_squares[part] = beta_2 * mean_squares[part] + (1 - beta_2) * (values * values)
         values[:] = means[part] / correction_1 / (np.sqrt(mean_squares[part] / correction_2) + recipe.eps)
-
-    map_parts(gradient[None], update_columns, list_column_ranges(gradient[None]))

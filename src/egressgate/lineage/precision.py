@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from egressgate.lineage.matrices import list_column_ranges, map_parts
+from egressgate.lineage.matrices import list_column_ranges
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     ModelMetadata,
@@ -72,11 +72,8 @@ def _round_weights(weights: NDArray[Any], weight_type: WeightType) -> NDArray[An
     """Round to nearest even, through float32 as PyTorch does. It saturates, so no update fails a merge."""
     values, limit = weights.reshape(-1), MAX_WEIGHTS[weight_type]
     rounded = np.empty(len(values), np.float32 if weight_type == "float32" else np.uint16)
-
-    def round_columns(columns: slice) -> None:
+    for columns in list_column_ranges(values[None]):
         part = values[columns].clip(-limit, limit).astype(np.float32)
         bits = part.view(np.uint32)
         rounded[columns] = part if weight_type == "float32" else (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
-
-    map_parts(values[None], round_columns, list_column_ranges(values[None]))
     return (rounded if weight_type == "float32" else rounded.view(BFLOAT16)).reshape(weights.shape)
