@@ -7,7 +7,7 @@
 Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
 is the reference plan's 40 releases; with --rank, 39 of them and an adapter; or with --values, a count and two
 updates that share them. Every value of the model and the statistics is checked against a plain reference.
-The roofline sends each payload through TLS, hashes it and sums it, all twice, on all cores.
+The roofline sends each payload through TLS, hashes it and sums it, all twice, on up to 8 cores.
 """
 
 import argparse
@@ -46,6 +46,7 @@ from egressgate.aggregator import (
     recompute_version,
     run_operation,
 )
+from egressgate.aggregator.reader_processes import count_usable_cores
 from egressgate.aggregator.registry import get_enrolment_path
 from egressgate.api import shard, witness
 from egressgate.cluster.control import Cluster
@@ -311,7 +312,7 @@ def compute_roofline_seconds(directory: Path, plan_toml: bytes, slots: range) ->
     night_seconds = sum(
         query.payload_size_bytes * byte_seconds + query.size * value_seconds for query in queries
     )
-    return night_seconds * sum(map(get_night_count, slots)) / len(os.sched_getaffinity(0))
+    return night_seconds * sum(map(get_night_count, slots)) / count_usable_cores()
 
 
 def measure_week(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
