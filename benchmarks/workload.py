@@ -206,7 +206,8 @@ def check_values(
 ) -> None:
     """Raise ValueError unless `values` are within 7 sigma, plus their rounding, of `expected`."""
     tolerance = 7 * sigma + 2 * unit_count * query.clip_norm * 2.0**-30
-    if query.payload_encoding != "int64":  # A block's step is at most twice its largest value over the range.
+    # Only noised values are encoded. A block's step is at most twice its largest value over the range.
+    if sigma and query.payload_encoding != "int64":
         max_integer = np.iinfo(query.payload_encoding).max
         tolerance += (np.abs(expected).max() + tolerance) / max_integer
     if len(values) != len(expected) or not np.abs(np.array(values) - expected).max() <= tolerance:
