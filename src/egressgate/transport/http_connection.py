@@ -15,7 +15,12 @@ from egressgate.transport.interfaces import CheckServer, PeerIdentity, RequestPr
 from egressgate.transport.loss_detector import LossDetector
 from egressgate.transport.resolver import SocketAddress
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import discard_unsent_data, enable_pacing, read_transfer_state
+from egressgate.transport.sockets import (
+    discard_stale_rate,
+    discard_unsent_data,
+    enable_pacing,
+    read_transfer_state,
+)
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from egressgate.transport.tls import get_peer_identity
 
@@ -39,7 +44,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         self.demote_address: Callable[[], None] = lambda: None
         self._exchange: tuple[asyncio.Future[Response], asyncio.TimerHandle] | None = None
         self._response_headers: dict[str, str] | None = None
-        self._is_deferred = self._expects_heartbeats = False
+        self._is_deferred = self._expects_heartbeats = self._is_paced = False
         self._send_time = self._heartbeat_deadline = 0.0  # In loop time.
 
     @cached_property
@@ -52,9 +57,11 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         loop = asyncio.get_running_loop()
         response, self._send_time, self._heartbeat_deadline = loop.create_future(), loop.time(), 0.0
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
+        if self._is_paced:
+            discard_stale_rate(self.detector.socket)
+        write_message(self.transport, head, body)  # Under BBR, this would not restart the window.
         if len(body) >= CHUNK_SIZE_BYTES:
-            enable_pacing(self.detector.socket)
-        write_message(self.transport, head, body)
+            self._is_paced = enable_pacing(self.detector.socket)
         return response
 
     def get_wait_start_time(self) -> float:

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
 from egressgate.transport.resolver import SocketAddress
-from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, STALE_RATE_SECONDS
 from egressgate.transport.tls_transport import TlsTransport
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
@@ -26,6 +26,7 @@ KEEPALIVE_PROBE_COUNT = 3
 # Below this round trip a loss costs little, and the timers of pacing would only cost CPU time.
 MIN_PACED_ROUND_TRIP_SECONDS = 0.005
 SO_MAX_PACING_RATE = 47  # Linux's option, which Python does not name.
+_ALGORITHM_NAME_BYTES = 16  # Linux's TCP_CA_NAME_MAX.
 # Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked,
 # bytes_received, segs_in, min_rtt and busy_time.
 _TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI16xQ")
@@ -176,17 +177,33 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
     )
 
 
-def enable_pacing(tcp_socket: ConnectionSocket, min_bbr_round_trip_seconds: float = 0.0) -> None:
-    """Prepare a distant connection for large bodies. journal/uplink.md has the measurements.
+def enable_pacing(tcp_socket: ConnectionSocket, min_bbr_round_trip_seconds: float = 0.0) -> bool:
+    """Prepare a connection for large bodies if it is distant, and return that. See journal/uplink.md.
 
     A body would otherwise leave as one burst, which overflows a slow link's queue. Any finite maximum rate
     makes the kernel pace. BBR also keeps its rate under loss, but a host may not allow it.
     """
     round_trip_seconds = read_transfer_state(tcp_socket).min_round_trip_seconds
-    if round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
+    if is_distant := round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
         if round_trip_seconds >= min_bbr_round_trip_seconds:
             set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         set_socket_option(tcp_socket, socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2**31 - 1)
+    return is_distant
+
+
+def discard_stale_rate(tcp_socket: socket.socket) -> None:
+    """Make the next write start slowly, if the connection has been idle under BBR.
+
+    BBR resumes at its last rate after any idle time. Each site of a fleet would then start at the rate that
+    it had once the others had finished. Reno is always allowed, and restarts its window.
+    """
+    with contextlib.suppress(OSError):
+        algorithm = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, _ALGORITHM_NAME_BYTES)
+        if (
+            algorithm.startswith(b"bbr")
+            and read_transfer_state(tcp_socket).idle_seconds >= STALE_RATE_SECONDS
+        ):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 def discard_unsent_data(tcp_socket: ConnectionSocket) -> None:

@@ -73,6 +73,8 @@ HANDSHAKE_ATTEMPT_DELAY_SECONDS = 1.0
 PEER_TIMEOUT_SECONDS = 3
 # Bounds how long an unauthenticated client holds a server's socket.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
+# After this idle time, a connection's next upload measures the path again. No pause within one is as long.
+STALE_RATE_SECONDS = 5.0
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.
