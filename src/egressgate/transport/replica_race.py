@@ -43,6 +43,7 @@ class RangeRoute:
 
 @dataclass(slots=True)
 class _RunningRequest:
+    url: str
     chunk_count: int
     start_time: float
     activity_time: float  # When its bytes last moved, or until when a heartbeat promised the next one.
@@ -85,7 +86,7 @@ class ReplicaRace:
                 request.has_trial |= self._is_suspect(route, start_time)
         route = RangeRoute(tuple(urls), is_raced=chunk_count > 0 and not is_trial, url=urls[0])
         if chunk_count:
-            self._requests[route] = _RunningRequest(chunk_count, start_time, start_time)
+            self._requests[route] = _RunningRequest(route.url, chunk_count, start_time, start_time)
         return route
 
     def discard_request(self, route: RangeRoute) -> None:
@@ -109,6 +110,9 @@ class ReplicaRace:
 
     def read_progress(self, now: float) -> None:
         for route, request in self._requests.items():
+            if route.url != request.url:  # Its sender has lost the connection, and started again.
+                request.url, request.transfer_seconds = route.url, 0.0
+                request.start_time = request.activity_time = now
             progress = route.monitor.read_progress()
             if progress is None or progress.send_time is None:
                 continue

@@ -9,7 +9,8 @@ import pytest
 from egressgate.errors import UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
 from egressgate.transport.chunk_transfer import FileUpload, deliver_files
-from egressgate.transport.interfaces import RequestProgress
+from egressgate.transport.interfaces import RequestMonitor, RequestProgress
+from egressgate.transport.replica_race import ReplicaRace
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from egressgate.transport.transfer_window import PROXY_RANGE_LENGTH, DeliveryPath
@@ -141,6 +142,21 @@ def test_upload_leaves_a_hung_or_slow_replica(chunk_count, mbit):
     max_seconds = 6.5 if mbit and chunk_count == ADAPTER_CHUNK_COUNT else 1.5
     assert shard.upload_files(chunk_count) < max_seconds
     assert shard.count_sent_chunks() < chunk_count + 9
+
+
+def test_request_that_its_sender_has_repeated_elsewhere_is_judged_by_that_attempt():
+    race = ReplicaRace(URLS, 0.02, now=0)
+    route = race.start_request(ADAPTER_CHUNK_COUNT, 0)
+    route.monitor.read_progress = lambda: RequestProgress(0, 2.0, is_acknowledged=False)
+    race.read_progress(2)
+    assert race.find_suspect(3.5) is route
+    trial = race.start_request(1, 3.5, is_trial=True)
+    route.url, route.monitor = "b", RequestMonitor(lambda: RequestProgress(3.6, 0.1, is_acknowledged=False))
+    race.read_progress(3.7)
+    race.record_reply(trial, 3.8)
+    route.monitor.read_progress = lambda: RequestProgress(3.6, 1.9, is_acknowledged=False)
+    race.read_progress(5.6)
+    assert race.list_overtaken_routes(5.7) == []
 
 
 def test_slow_replica_costs_a_large_file_under_a_second():
