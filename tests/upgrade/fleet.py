@@ -81,6 +81,12 @@ class Fleet:
     ) -> Any:
         return self.run(version, *arguments, "--config", self.get_config(role, site), exit_code=exit_code)
 
+    def check_upgrade_needed(self, role: str, site: int, *arguments: object) -> None:
+        """Check that the released command asks for an upgrade, and reports no violation."""
+        output = self.run_as("old", role, site, *arguments, exit_code=2)
+        is_expected = "upgrade-needed" in (output.get("state"), output.get("error", {}).get("code"))
+        self.check(is_expected and not output.get("violations"), f"the old {arguments} gave {output}")
+
     def run_operator(self, version: Version, *arguments: object, exit_code: int | None = 0) -> Any:
         return self.run_as(version, "operator", 0, *arguments, exit_code=exit_code)
 
@@ -110,6 +116,12 @@ class Fleet:
                 run_step(self)
         finally:
             self.run("new", "cluster", "down", "--dir", ".")
+
+    def write_wide_inputs(self, dimension: int) -> None:
+        """Write `wide.toml`, a plan whose `update` has `dimension` values, and matching outcomes."""
+        (self.directory / "wide.toml").write_text(PLAN.replace("dimension = 2", f"dimension = {dimension}"))
+        row = {"contract_id": "c0", "update": [1] * dimension}
+        (self.directory / "outcomes.jsonl").write_text(f"{json.dumps(row)}\n")
 
     def release(self, version: Version, site: int, age_days: int, exit_code: int = 0) -> Any:
         window = TODAY - datetime.timedelta(days=age_days)

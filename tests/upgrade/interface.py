@@ -1,4 +1,4 @@
-"""Runs the commands and examples in the docs of 0.5.0 with both versions, and compares the results."""
+"""Runs the commands and examples in the docs of 0.6.0 with both versions, and compares the results."""
 
 import json
 import re

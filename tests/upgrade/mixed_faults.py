@@ -31,8 +31,14 @@ def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = fr
             fleet.check(old_row.items() <= new_row.items(), f"site {site}: {old_row} became {new_row}")
 
 
+def read_send_records(fleet: Fleet, site: int) -> list[SendRecord]:
+    paths = fleet.get_config("owner", site).parent.glob("gate-*/data/send-journal")
+    lines = (line for path in paths for line in path.read_text().splitlines()[1:])
+    return [msgspec.json.decode(line.partition(" ")[2], type=SendRecord) for line in lines]
+
+
 def store_successor(fleet: Fleet, site: int) -> None:
-    """With 0.5.0, lose an entry that the mirror lacks, and start a successor log."""
+    """With 0.6.0, lose an entry that the mirror lacks, and start a successor log."""
     cluster = fleet.cluster
     shards, gates = cluster.list_members("shard-0"), cluster.list_members(f"site-{site:04}-gate")
     cluster.kill_nodes(*shards)
@@ -64,9 +70,7 @@ def release_past_silent_nodes(fleet: Fleet, site: int, first_age_days: int) -> N
             fleet.cluster.signal_node(name, signal.SIGCONT)
         fleet.wait_until_ready(shard)
     time.sleep(IDLE_SECONDS)
-    paths = fleet.get_config("owner", site).parent.glob("gate-*/data/send-journal")
-    lines = (line for path in paths for line in path.read_text().splitlines()[1:])
-    records = [msgspec.json.decode(line.partition(" ")[2], type=SendRecord) for line in lines]
+    records = read_send_records(fleet, site)
     deliveries = {(record.sha256, record.url) for record in records if record.url.endswith("/deliver")}
     fleet.check(len(deliveries) > len(dict(deliveries)), "no delivery went to two shard replicas")
     fleet.check(any(record.max_send_count > 1 for record in records), "no journal record is shared")
@@ -117,7 +121,7 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
     fleet.run_as("new", "owner", site, "policy", "pause", exit_code=2)
     offline_file.rename(key_file)
     fleet.release("old", site, 30, exit_code=3)
-    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.5.0 shows no pause")
+    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.6.0 shows no pause")
     fleet.run_as("old", "auditor", site, "audit")
     fleet.run_as("old", "owner", site, "policy", "resume")
     fleet.release("old", site, 30)
@@ -126,7 +130,7 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
 
 def check_upgraded_site(fleet: Fleet, vendor_key: str) -> None:
     first, *others = fleet.cluster.list_members("site-0000-gate")
-    # Until the last replica is upgraded, one can return to 0.5.0.
+    # Until the last replica is upgraded, one can return to 0.6.0.
     fleet.upgrade_nodes(first)
     fleet.elect_leader("site-0000-gate", {first: "new"} | dict.fromkeys(others, "old"), "new")
     fleet.release("old", 0, 3)
@@ -161,7 +165,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
         fleet.wait_until_ready(name)
     fleet.upgrade_nodes(*others)
     fleet.run_operator("new", "model", "merge", "--label", "third")
-    fleet.run_operator("new", "vendor", "propose", "--timeout", 20)  # Its shard still runs 0.5.0.
+    fleet.run_operator("new", "vendor", "propose", "--timeout", 20)  # Its shard still runs 0.6.0.
     for name in cluster.list_members("shard-0"):
         reboot_node(fleet, "new", name)
     fleet.run_operator("new", "model", "merge", "--label", "fourth")
@@ -183,7 +187,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
 
 
 def check_mixed_faults(fleet: Fleet) -> None:
-    """Sites 0, 2 and 3 are upgraded after the vendor. Site 1 stays on 0.5.0."""
+    """Sites 0, 2 and 3 are upgraded after the vendor. Site 1 stays on 0.6.0."""
     fleet.create_cluster(4)
     try:
         for site in range(3):
@@ -201,7 +205,7 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
         result = fleet.run_operator("old", "model", "merge", "--label", "old")
-        fleet.check(not result["deferred_sites"], f"0.5.0 deferred a site: {result}")
+        fleet.check(not result["deferred_sites"], f"0.6.0 deferred a site: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
         for version in range(1, 8):
             fleet.run_operator("new", "model", "verify", version)

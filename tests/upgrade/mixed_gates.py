@@ -1,7 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releaser of 0.5.0 must deliver. Releasers are upgraded after the last replica.
+the releaser of 0.6.0 must deliver. Releasers are upgraded after the last replica.
 """
 
 import contextlib
@@ -21,6 +21,8 @@ from tests.history.recorder import Recorder
 from tests.load.proxy_setup import configure_proxies, start_proxy
 from tests.upgrade.fleet import VERSIONS, Fleet, Version
 from tests.upgrade.mixed_faults import check_audits, format_window
+from tests.upgrade.mixed_shards import LARGE_DIMENSION, check_long_range_audits
+from tests.upgrade.payload_files import release_update
 
 CASES = list(itertools.product((1, 2), VERSIONS))
 FAULT_KINDS = ("kill", "pause", "empty-disk", "vendor-path", "client-path-refused", "client-path-silent")
@@ -39,9 +41,7 @@ class MixedGate:
 
     def check_faults(self) -> None:
         fleet = self._fleet
-        for name, version in self._versions.items():
-            fleet.restart_node(version, name)
-            fleet.wait_until_ready(name)
+        self._restart_replicas()
         for age_days, kind in enumerate(FAULT_KINDS * 2):
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
@@ -50,6 +50,47 @@ class MixedGate:
             for name in self._versions:
                 fleet.wait_until_ready(name)
         check_audits(fleet, self._site, frozenset({"journal-gap"}))
+
+    def check_commands(self) -> None:
+        """Run each version's stop, revocation and recovery, while the leader depends on a relay."""
+        fleet, site = self._fleet, self._site
+        self._restart_replicas()
+        for age_days, version in enumerate(VERSIONS):
+            with self._require_relay():
+                fleet.run_as(version, "owner", site, "policy", "pause")
+                for releaser_version in VERSIONS:
+                    fleet.release(releaser_version, site, age_days, exit_code=3)
+                fleet.run_as(version, "owner", site, "policy", "resume")
+                fleet.run_as(version, "owner", site, "roster", "revoke-certificate", "releaser")
+                fleet.release(version, site, age_days)
+            fleet.cluster.erase_disks(*self._versions)
+            for name, replica_version in self._versions.items():
+                fleet.run(replica_version, "cluster", "start", name, "--dir", ".")
+            with self._require_relay():
+                result = fleet.run_as(version, "owner", site, "gate", "recover")
+                fleet.check("refill" in str(result), f"{self._group}: the {version} recovery gave {result}")
+                fleet.release(version, site, age_days + 2)
+        check_audits(fleet, site, frozenset({"journal-gap"}))
+
+    def check_relayed_files(self) -> None:
+        """The released auditor must accept the journals of large uploads, or ask for an upgrade."""
+        fleet, site = self._fleet, self._site
+        fleet.run_as("old", "owner", site, "policy", "approve-plan", "wide.toml", "--yes")
+        fleet.elect_leader(self._group, self._versions, self._leader_version)
+        release_update(fleet, "old", 4, site)
+        with self._require_relay():
+            for age_days, version in enumerate(VERSIONS, 5):
+                release_update(fleet, version, age_days, site)
+        check_long_range_audits(fleet, site)
+
+    def _restart_replicas(self) -> None:
+        for name, version in self._versions.items():
+            self._fleet.restart_node(version, name)
+            self._fleet.wait_until_ready(name)
+
+    def _require_relay(self) -> contextlib.AbstractContextManager[None]:
+        self._fleet.elect_leader(self._group, self._versions, self._leader_version)
+        return self._hold_fault("vendor-path", self._fleet.cluster.wait_for_leader(self._group))
 
     def _release_window(self, version: Version, age_days: int, phase: str) -> bool:
         arguments = (
@@ -104,6 +145,25 @@ class MixedGate:
 
 
 def check_mixed_gates(fleet: Fleet) -> None:
+    with _start_proxied_fleet(fleet) as (gates, recorder):
+        with ThreadPoolExecutor(len(gates)) as pool:
+            list(pool.map(MixedGate.check_faults, gates))
+        for site in range(len(gates)):
+            record_final_state(recorder, fleet.get_config("auditor", site))
+    report = check_history([recorder.path], process_count=1)
+    print(report.format_summary())
+    fleet.check(not report.violations, "the history has violations")
+
+
+def check_mixed_commands(fleet: Fleet) -> None:
+    with _start_proxied_fleet(fleet) as (gates, _), ThreadPoolExecutor(len(gates)) as pool:
+        list(pool.map(MixedGate.check_commands, gates))
+        fleet.write_wide_inputs(LARGE_DIMENSION)
+        list(pool.map(MixedGate.check_relayed_files, gates))
+
+
+@contextlib.contextmanager
+def _start_proxied_fleet(fleet: Fleet) -> Iterator[tuple[list[MixedGate], Recorder]]:
     sites = range(len(CASES))
     fleet.create_cluster(len(sites))
     with contextlib.ExitStack() as stack:
@@ -115,10 +175,4 @@ def check_mixed_gates(fleet: Fleet) -> None:
         recorder = stack.enter_context(Recorder(fleet.directory / "history.jsonl"))
         proxy = start_proxy(fleet.directory, [f"site-{site:04}" for site in sites], recorder)
         stack.callback(proxy.close)
-        with ThreadPoolExecutor(len(sites)) as pool:
-            list(pool.map(lambda site: MixedGate(fleet, site, proxy, recorder).check_faults(), sites))
-        for site in sites:
-            record_final_state(recorder, fleet.get_config("auditor", site))
-    report = check_history([recorder.path], process_count=1)
-    print(report.format_summary())
-    fleet.check(not report.violations, "the history has violations")
+        yield [MixedGate(fleet, site, proxy, recorder) for site in sites], recorder

@@ -2,18 +2,17 @@
 
 import hashlib
 import itertools
-import json
 
 from tests.support.cluster import wait_until
-from tests.upgrade.fleet import PLAN, VERSIONS, Fleet, Version
+from tests.upgrade.fleet import VERSIONS, Fleet, Version
 
 DIMENSION = 2**16  # The payload of `update` is then a file.
 GATE = "site-0000-gate"
 
 
-def release_update(fleet: Fleet, version: Version, age_days: int) -> str:
+def release_update(fleet: Fleet, version: Version, age_days: int, site: int = 0) -> str:
     """Return the payload's SHA-256 for the query `update`, whose file a majority of the shard must hold."""
-    update = fleet.release(version, 0, age_days)["releases"][-1]
+    update = fleet.release(version, site, age_days)["releases"][-1]
     holders = list_file_holders(fleet, update["payload_sha256"])
     fleet.check(len(holders) >= 2, f"the file of {age_days=} has a receipt, and its holders are {holders}")
     return update["payload_sha256"]
@@ -34,9 +33,7 @@ def check_payload_files(fleet: Fleet) -> None:
 
 def upgrade_with_files(fleet: Fleet) -> None:
     cluster = fleet.cluster
-    (fleet.directory / "wide.toml").write_text(PLAN.replace("dimension = 2", f"dimension = {DIMENSION}"))
-    row = {"contract_id": "c0", "update": [1] * DIMENSION}
-    (fleet.directory / "outcomes.jsonl").write_text(f"{json.dumps(row)}\n")
+    fleet.write_wide_inputs(DIMENSION)
     fleet.run_as("old", "owner", 0, "policy", "approve-plan", "wide.toml", "--yes")
     digests: list[str] = []
 

@@ -1,4 +1,4 @@
-"""The Python examples in the docs of 0.5.0. It runs in a local cluster's directory, and prints JSON."""
+"""The Python examples in the docs of 0.6.0. It runs in a local cluster's directory, and prints JSON."""
 
 import asyncio
 import datetime

@@ -1,4 +1,4 @@
-"""Releases one query after another through the Python API of 0.5.0, and prints each result as JSON.
+"""Releases one query after another through the Python API of 0.6.0, and prints each result as JSON.
 
 Its arguments are `releaser.toml`, the outcome file, the newest window and the number of queries.
 """

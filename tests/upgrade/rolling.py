@@ -1,8 +1,8 @@
-"""Upgrades a cluster of 0.5.0 under load, node by node, as docs/upgrading.md says.
+"""Upgrades a cluster of 0.6.0 under load, node by node, as docs/upgrading.md says.
 
-Site 0 is upgraded whole, site 1 stays on 0.5.0, and site 2 keeps one replica of 0.5.0. The released
+Site 0 is upgraded whole, site 1 stays on 0.6.0, and site 2 keeps one replica of 0.6.0. The released
 releaser, `releaser serve` and `audit --watch` run against every site.
-Site 0 upgrades the last two at the end.
+Site 0 upgrades the last two at the end, and then activates log format 4.
 """
 
 import collections
@@ -52,6 +52,7 @@ class RollingUpgrade:
             self.stop_load()
             self.check_history()
             self.check_agent_parts()
+            self.activate_format(0)
         finally:
             for process in self.processes.values():
                 process.kill()
@@ -161,7 +162,10 @@ class RollingUpgrade:
             self.release("new", 2)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
-        fleet.run_as("new", "owner", 2, "policy", "activate-format")
+            error = fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2).get("error", {})
+            fleet.check(
+                error.get("code") == "upgrade-needed", f"beside an old replica, format 4 gave {error}"
+            )
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
         self.release("new", 0)
         self.pause_and_resume("new", "old", 0)
@@ -205,6 +209,32 @@ class RollingUpgrade:
         fleet.run_as("old", "auditor", 0, "audit")
         self.release("old", 0)
         self.merge("new")
+
+    def activate_format(self, site: int) -> None:
+        """The released programs then ask for an upgrade, and leave nothing that disturbs their successors."""
+        fleet = self.fleet
+        self.start_service("old", "watch", site)
+        fleet.run_as("new", "owner", site, "policy", "activate-format")
+        self.release("new", site)
+        events_file = fleet.directory / f"watch-{site}.out"
+        wait_until(lambda: "upgrade-needed" in events_file.read_text())
+        watch = self.processes[f"watch-{site}"]
+        fleet.check(watch.poll() is None, "the old watch exited at format 4")
+        watch.terminate()
+        watch.wait()
+        rows = fleet.run_as("new", "auditor", site, "audit", "--export", "format-4-bundle")["releases"]
+        window = TODAY - datetime.timedelta(days=14)
+        fleet.check_upgrade_needed("releaser", site, "release", "outcomes.jsonl", "--window", window)
+        fleet.check_upgrade_needed("auditor", site, "audit")
+        fleet.check_upgrade_needed("owner", site, "policy", "resume")
+        trust_file = fleet.get_config("trust", site)
+        fleet.run("old", "verify", "format-4-bundle", "--trust", trust_file, exit_code=2)
+        fleet.run("new", "verify", "format-4-bundle", "--trust", trust_file)
+        report = fleet.run_as("new", "auditor", site, "audit")
+        fleet.check(len(report["releases"]) == len(rows), "the old releaser was charged in format 4")
+        self.release("old", 1)
+        self.merge("new")
+        fleet.run_as("old", "auditor", 1, "audit")
 
     def stop_process(self, name: str) -> None:
         process = self.processes[name]

@@ -1,7 +1,7 @@
 """A site on the last release revokes, moves and erases, after the vendor has upgraded."""
 
 from tests.support.cluster import wait_until
-from tests.upgrade.fleet import Fleet, Version
+from tests.upgrade.fleet import VERSIONS, Fleet, Version
 
 SITE = "site-0000"
 
@@ -38,17 +38,8 @@ def erase_on_former_shard(fleet: Fleet) -> None:
         return erasure["unconfirmed_shards"]
 
     fleet.run_as("old", "owner", 0, "policy", "erase", "--all", "--yes")
-    *first_names, last_name = fleet.cluster.list_members(f"{SITE}-gate")
-    fleet.upgrade_nodes(*first_names)
-    shards = list_unconfirmed_shards("old")
-    fleet.check(shards == ["shard-0"], f"before the gate's upgrade, the erasure awaits {shards}")
-    fleet.upgrade_nodes(last_name)
-
-    def is_told_to_upgrade() -> bool:
-        report = fleet.run_as("old", "auditor", 0, "audit", exit_code=None)
-        fleet.check(not report["violations"], f"the old auditor reports {report['violations']}")
-        return "0.6.0" in str(report["warnings"])
-
-    wait_until(is_told_to_upgrade)
-    wait_until(lambda: not list_unconfirmed_shards("new"))
-    fleet.run_as("new", "auditor", 0, "audit")
+    wait_until(lambda: not list_unconfirmed_shards("old"))
+    fleet.upgrade_nodes(*fleet.cluster.list_members(f"{SITE}-gate"))
+    for version in VERSIONS:
+        fleet.check(not list_unconfirmed_shards(version), f"the {version} audit has an unconfirmed erasure")
+        fleet.run_as(version, "auditor", 0, "audit")

@@ -1,0 +1,56 @@
+"""An upgraded vendor enrols a site of each version. Their nodes need a cluster with the real clock."""
+
+import contextlib
+import datetime
+import tomllib
+
+from egressgate.cluster.ports import allocate_ports
+from tests.upgrade.fleet import OUTCOMES, PLAN, VERSIONS, Fleet, Version
+
+LOG_FORMATS: dict[Version, int] = {"old": 3, "new": 4}
+
+
+def check_new_site(fleet: Fleet) -> None:
+    fleet.directory.mkdir(parents=True)
+    (fleet.directory / "plan.toml").write_text(PLAN)
+    (fleet.directory / "outcomes.jsonl").write_text(OUTCOMES)
+    with contextlib.ExitStack() as stack:
+        fleet.run("old", "cluster", "up", "--dir", ".", "--sites", 1, "--plan", "plan.toml")
+        stack.callback(fleet.cluster.stop_nodes)
+        fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if not node.site))
+        for version in VERSIONS:
+            _start_site(fleet, version, stack)
+        merge = fleet.run_operator("new", "model", "merge", "--label", "joined")
+        fleet.check(merge.get("release_count") == 2 * len(VERSIONS), f"the merge gave {merge}")
+        for version in VERSIONS:
+            config = ("--config", f"{version}/auditor.toml")
+            fleet.run(version, "model", "pull", "--output", "model", *config)
+            report = fleet.run(version, "audit", *config)
+            findings = report["warnings"], {row["usage"] for row in report["releases"]}
+            fleet.check(findings == ([], {"merged"}), f"the audit of the {version} site has {findings}")
+        # The released command line cannot read the log of format 4, and must not report it as invalid.
+        for command in ("fleet status", "model verify", "model merge --label released"):
+            error = fleet.run_operator("old", *command.split(), exit_code=None).get("error")
+            fleet.check(not error or error["code"] == "upgrade-needed", f"the old {command} gave {error}")
+        fleet.run_operator("new", "model", "verify")
+        for version in VERSIONS:
+            fleet.run(version, "audit", "--config", f"{version}/auditor.toml")
+
+
+def _start_site(fleet: Fleet, version: Version, stack: contextlib.ExitStack) -> None:
+    """Join with the name and the directory `version`, start the replicas, and release."""
+    vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
+    replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
+    fleet.run(version, "site", "init", "--dir", version, "--name", version, "--replicas", replicas)
+    fleet.run_operator("new", "vendor", "enrol", f"{version}/enrolment-request.json", "--output", "reply")
+    options = ("--dir", version, "--vendor-key", vendor_key, "--plan", "plan.toml")
+    fleet.run(version, "site", "join", "reply", *options)
+    for index in range(3):
+        arguments = ("-m", "egressgate", "gate", "serve", "--config", f"{version}/gate-{index}/node.toml")
+        process = stack.enter_context(fleet.start_process(version, f"{version}-gate-{index}", *arguments))
+        stack.callback(process.terminate)
+    window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
+    arguments = ("outcomes.jsonl", "--window", str(window), "--query", "tasks", "--query", "update")
+    fleet.run(version, "release", *arguments, "--config", f"{version}/releaser.toml")
+    log_format = fleet.run(version, "policy", "show", "--config", f"{version}/owner.toml").get("log_format")
+    fleet.check(log_format == LOG_FORMATS[version], f"the {version} site has log format {log_format}")
