@@ -150,12 +150,15 @@ class Fleet:
             self.restart_node("new", name)
             self.wait_until_ready(name)
 
-    def elect_leader(self, group: str, versions: dict[str, Version], version: Version) -> None:
-        """Restart the leader of `group` until a member with `version` leads."""
+    def elect_leader(
+        self, group: str, versions: dict[str, Version], version: Version, is_halted: bool = False
+    ) -> None:
+        """Restart the leader of `group` until a member with `version` leads. A halted log is never ready."""
         for _ in range(20):
             leader = self.cluster.wait_for_leader(group)
             if versions[leader.name] == version:
                 return
             self.restart_node(versions[leader.name], leader.name)
-            self.wait_until_ready(leader.name)
+            if not is_halted:
+                self.wait_until_ready(leader.name)
         self.check(False, f"no {version} member of {group} became the leader")

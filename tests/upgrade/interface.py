@@ -98,7 +98,8 @@ cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
 EXPECTED_DIFFERENCES = {
-    r"/interface/commands/model/publish/model_file: required=True": "`--drop-tensor` needs no file",
+    r"/metrics/site-0000-gate-0/reserved_noise_values: ": "The gate draws no noise in advance",
+    r"/metrics/site-0000-gate-0/is_stop_enabled: ": "It was undocumented, and every replica can now stop",
 }
 INPUT_FILES = {
     "plan.toml": PLAN,

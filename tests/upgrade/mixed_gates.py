@@ -63,10 +63,8 @@ class MixedGate:
                 fleet.run_as(version, "owner", site, "policy", "resume")
                 fleet.run_as(version, "owner", site, "roster", "revoke-certificate", "releaser")
                 fleet.release(version, site, age_days)
-            fleet.cluster.erase_disks(*self._versions)
-            for name, replica_version in self._versions.items():
-                fleet.run(replica_version, "cluster", "start", name, "--dir", ".")
-            with self._require_relay():
+            self._empty_replicas()
+            with self._require_relay(is_halted=True):
                 result = fleet.run_as(version, "owner", site, "gate", "recover")
                 fleet.check("refill" in str(result), f"{self._group}: the {version} recovery gave {result}")
                 fleet.release(version, site, age_days + 2)
@@ -83,13 +81,34 @@ class MixedGate:
                 release_update(fleet, version, age_days, site)
         check_long_range_audits(fleet, site)
 
+    def lose_release(self) -> None:
+        """The shard must be down, so that only the witnesses keep a trace of the release."""
+        arguments = ("outcomes.jsonl", "--window", format_window(7), "--query", "tasks", "--timeout", 10)
+        self._fleet.run_as("old", "releaser", self._site, "release", *arguments, exit_code=75)
+        self._empty_replicas()
+
+    def check_successor(self) -> None:
+        """An upgraded command would start format 4. Its refusal must not disturb the released command."""
+        fleet, site = self._fleet, self._site
+        fleet.elect_leader(self._group, self._versions, self._leader_version, is_halted=True)
+        error = fleet.run_as("new", "owner", site, "gate", "recover", exit_code=2).get("error", {})
+        fleet.check(error.get("code") == "upgrade-needed", f"{self._group}: the new recovery gave {error}")
+        result = fleet.run_as("old", "owner", site, "gate", "recover")
+        fleet.check("successor" in str(result), f"{self._group}: the old recovery gave {result}")
+        check_audits(fleet, site, frozenset({"journal-gap", "successor-log", "budget-exhausted"}))
+
+    def _empty_replicas(self) -> None:
+        self._fleet.cluster.erase_disks(*self._versions)
+        for name, version in self._versions.items():
+            self._fleet.run(version, "cluster", "start", name, "--dir", ".")
+
     def _restart_replicas(self) -> None:
         for name, version in self._versions.items():
             self._fleet.restart_node(version, name)
             self._fleet.wait_until_ready(name)
 
-    def _require_relay(self) -> contextlib.AbstractContextManager[None]:
-        self._fleet.elect_leader(self._group, self._versions, self._leader_version)
+    def _require_relay(self, is_halted: bool = False) -> contextlib.AbstractContextManager[None]:
+        self._fleet.elect_leader(self._group, self._versions, self._leader_version, is_halted)
         return self._hold_fault("vendor-path", self._fleet.cluster.wait_for_leader(self._group))
 
     def _release_window(self, version: Version, age_days: int, phase: str) -> bool:
@@ -160,6 +179,11 @@ def check_mixed_commands(fleet: Fleet) -> None:
         list(pool.map(MixedGate.check_commands, gates))
         fleet.write_wide_inputs(LARGE_DIMENSION)
         list(pool.map(MixedGate.check_relayed_files, gates))
+        shard_names = fleet.cluster.list_members("shard-0")
+        fleet.cluster.kill_nodes(*shard_names)
+        list(pool.map(MixedGate.lose_release, gates))
+        fleet.run("new", "cluster", "start", *shard_names, "--dir", ".")
+        list(pool.map(MixedGate.check_successor, gates))
 
 
 @contextlib.contextmanager

@@ -58,6 +58,9 @@ def upgrade_shard(fleet: Fleet) -> None:
     for upgraded_name in names:
         fleet.upgrade_nodes(upgraded_name)
         versions[upgraded_name] = "new"
+        if "old" in versions.values():
+            error = fleet.run_as("new", "owner", 0, "policy", "activate-format", exit_code=2).get("error", {})
+            fleet.check(error.get("code") == "upgrade-needed", f"beside {versions}, format 4 gave {error}")
         # The first replica is upgraded first, and the last one last.
         for name in (names[0], names[-1]):
             cluster.erase_disks(name)

@@ -34,7 +34,9 @@ def merge_each_dtype(fleet: Fleet) -> None:
         fleet.check(recipe["algorithm"] == 6, f"the {dtype} merge has the recipe {recipe}")
         check_pull("new", merge["model_sha256"])
         if dtype == "bfloat16":
-            fleet.check_upgrade_needed("auditor", 0, "model", "pull", "--output", "model")
+            # The released command exits with 75 after every error that the model log sends.
+            output = fleet.run_as("old", "auditor", 0, "model", "pull", "--output", "model", exit_code=75)
+            fleet.check("upgrade needed" in str(output), f"the old pull of bfloat16 gave {output}")
         else:
             check_pull("old", merge["model_sha256"])
         for version in VERSIONS:

@@ -41,7 +41,8 @@ def _start_site(fleet: Fleet, version: Version, stack: contextlib.ExitStack) -> 
     """Join with the name and the directory `version`, start the replicas, and release."""
     vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
     replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
-    fleet.run(version, "site", "init", "--dir", version, "--name", version, "--replicas", replicas)
+    addresses = ("--replicas", replicas, "--runtime-root", fleet.directory / f"{version}-runtime")
+    fleet.run(version, "site", "init", "--dir", version, "--name", version, *addresses)
     fleet.run_operator("new", "vendor", "enrol", f"{version}/enrolment-request.json", "--output", "reply")
     options = ("--dir", version, "--vendor-key", vendor_key, "--plan", "plan.toml")
     fleet.run(version, "site", "join", "reply", *options)

@@ -216,8 +216,7 @@ class RollingUpgrade:
         self.start_service("old", "watch", site)
         fleet.run_as("new", "owner", site, "policy", "activate-format")
         self.release("new", site)
-        events_file = fleet.directory / f"watch-{site}.out"
-        wait_until(lambda: "upgrade-needed" in events_file.read_text())
+        wait_until(lambda: "upgrade-needed" in (fleet.directory / f"watch-{site}.err").read_text())
         watch = self.processes[f"watch-{site}"]
         fleet.check(watch.poll() is None, "the old watch exited at format 4")
         watch.terminate()
