@@ -9,9 +9,13 @@ import pytest
 from egressgate.aggregator import file_reader
 from egressgate.aggregator.inspection import describe_version, recompute_version
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.api import vendor as vendor_api
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.transport.group_client import ShardClient
+from egressgate.transport.transfer_window import TransferWindow
 from tests.support.site_log import START_DATE, WIDE_PLAN_TOML
 from tests.unit.aggregator.vendor import simulate_vendor
 from tests.unit.shard.test_payload_files import get_payload, upload_file
@@ -93,3 +97,26 @@ async def test_only_the_loss_of_the_missing_file_makes_a_version_unverifiable(ve
             await vendor.deliver_log(site)
             with pytest.raises(error_type, match=message):
                 await recompute_version(vendor.session)
+
+
+@simulate_vendor(site_count=1)
+async def test_long_range_is_read_from_a_replica_of_0_6_0(vendor):
+    (site,), value_count = vendor.sites, 400_000
+    site.activate_format().approve_plan(WIDE_PLAN_TOML.replace(b"40000", b"%d" % value_count))
+    site.append_leaf(site.build_release("update", START_DATE, list(range(value_count)), as_file=True))
+    await vendor.deliver_log(site)
+    await upload_file(vendor, site, index := len(site.leaves) - 1)
+    (file, payload), enrolment = get_payload(site, index), site.ledger.chain.enrolment
+    window = TransferWindow(max_range_length=vendor_api.MAX_SITE_CHUNK_COUNT)
+    window.range_length = 2 * MAX_RANGE_CHUNK_COUNT + 1
+    assert len(payload) > window.range_length * CHUNK_SIZE_BYTES
+    offsets, copied = range(5, len(payload)), bytearray(len(payload) - 5)
+
+    def write_bytes(offset, data):
+        copied[offset : offset + len(data)] = data
+
+    group = ShardClient(vendor.session.http, vendor.session.get_shard_urls(enrolment.mirror))
+    source = file_reader.ReleaseFile(enrolment.origin, 0, index, file)
+    with mock.patch.object(vendor_api, "MAX_SITE_CHUNK_COUNT", MAX_RANGE_CHUNK_COUNT):
+        await file_reader.copy_bytes(group, source, offsets, write_bytes, 10, window)
+    assert copied == payload[5:]
