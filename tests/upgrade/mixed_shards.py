@@ -76,6 +76,7 @@ def upgrade_shard(fleet: Fleet) -> None:
         fleet.check(merge.get("release_count") and not merge["deferred_sites"], f"the merge gave {merge}")
         fleet.run_operator("new", "model", "verify")
 
+    release_at_both_sites()  # `policy erase` has audited the earlier journal records with this version.
     fleet.check(check_long_range_audits(fleet, 0), "the upgraded gate sent no long range")
     for site, gate_version in enumerate(GATE_VERSIONS):
         gates = cluster.list_members(f"site-{site:04}-gate")
