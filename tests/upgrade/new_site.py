@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import tempfile
 import tomllib
 
 from egressgate.cluster.ports import allocate_ports
@@ -41,7 +42,8 @@ def _start_site(fleet: Fleet, version: Version, stack: contextlib.ExitStack) -> 
     """Join with the name and the directory `version`, start the replicas, and release."""
     vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
     replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
-    addresses = ("--replicas", replicas, "--runtime-root", fleet.directory / f"{version}-runtime")
+    runtime_root = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+    addresses = ("--replicas", replicas, "--runtime-root", runtime_root)
     fleet.run(version, "site", "init", "--dir", version, "--name", version, *addresses)
     fleet.run_operator("new", "vendor", "enrol", f"{version}/enrolment-request.json", "--output", "reply")
     options = ("--dir", version, "--vendor-key", vendor_key, "--plan", "plan.toml")
