@@ -8,7 +8,7 @@ from egressgate.api.shard import MirrorHead
 from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Mirror
-from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT
+from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
 from egressgate.signedlog.erased_payloads import find_erased_leaves
 from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.shard_requests import ChunkRange
@@ -49,6 +49,9 @@ async def upload_missing_files(
         later_head = reply.head or later_head
         return reply.indexes
 
+    # A replica of 0.6.0 would journal a longer range as a relay, and serve that record to an auditor of
+    # 0.6.0, which stores a violation for it.
+    max_length = MAX_DELIVERY_CHUNK_COUNT if log.features.are_all_enabled() else MAX_RANGE_CHUNK_COUNT
     uploads = []
     for index in head.missing_indexes:
         if index >= min(head.size, log.store.get_head(generation).size) or log.is_payload_lost(
@@ -60,7 +63,8 @@ async def upload_missing_files(
         ):
             if not await is_erased(index) and log.file_repairer.check_presence(file):
                 send = functools.partial(send_range, index, file_index, file)
-                uploads.append(FileUpload(file.chunk_count, send, None if index >= first_new_index else ()))
+                missing = None if index >= first_new_index else ()
+                uploads.append(FileUpload(file.chunk_count, send, missing, max_length))
     if uploads:
         await log.get_mirror().deliver_files(mirror, uploads, record_progress)
     elif head.missing_indexes:

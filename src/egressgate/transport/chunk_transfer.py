@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 
 from egressgate.errors import ActionNeededError, NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import ChunkBuffer, PayloadFile, count_chunks
+from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT
 from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS, draw_backoff_seconds
@@ -46,6 +47,7 @@ class FileUpload(NamedTuple):
     chunk_count: int
     send_range: Callable[[range, RangeRoute], Awaitable[Iterable[int]]]
     missing: Iterable[int] | None = None
+    max_range_length: int = MAX_DELIVERY_CHUNK_COUNT  # `deliver_files` applies the least to all its uploads.
 
 
 async def upload_chunks(
@@ -83,7 +85,8 @@ async def deliver_files(
     A failure ends its file and the later ones. It is raised once the earlier files are complete.
     """
     race = ReplicaRace(urls, path.round_trip_seconds, asyncio.get_running_loop().time(), record_progress)
-    window = DeliveryWindow(path, [upload.chunk_count for upload in uploads])
+    max_range_length = min(upload.max_range_length for upload in uploads)
+    window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)
     await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)
     path.record_completion()
 

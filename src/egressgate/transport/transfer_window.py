@@ -160,12 +160,12 @@ class DeliveryPath:
 class DeliveryWindow(TransferWindow):
     """The window of a gate's upload of files with `chunk_counts`. It updates `path`."""
 
-    def __init__(self, path: DeliveryPath, chunk_counts: list[int]) -> None:
+    def __init__(self, path: DeliveryPath, chunk_counts: list[int], max_range_length: int) -> None:
         self._path, total_count = path, sum(chunk_counts)
         max_length = PROXY_RANGE_LENGTH if path.has_lost_large_range else path.max_range_length
         super().__init__(
             max(int(MAX_WINDOW_FRACTION * total_count), INITIAL_DELIVERY_CHUNK_COUNT),
-            min(max_length, max(chunk_counts)),
+            min(max_length, max_range_length, max(chunk_counts)),
         )
         self._slow_start_seconds = SLOW_START_ROUND_TRIP_COUNT * path.round_trip_seconds
         # Every connection starts at once. One that joined later would still be slow at the upload's end.

@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from egressgate.api import gate, shard
@@ -12,6 +13,7 @@ from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.peer_files import PeerFiles
+from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.outbound import Outbound
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Call
@@ -240,3 +242,22 @@ async def test_auditor_of_0_6_0_is_told_to_upgrade_instead_of_reading_a_longer_r
     assert await read_journal("4")
     with pytest.raises(UpgradeNeededError, match=r"auditor of 0\.7\.0"):
         await read_journal("3")
+
+
+def test_gate_with_a_replica_of_0_6_0_sends_no_longer_range(monkeypatch):
+    """Such a replica would journal the range as a relay, and serve the record to an auditor of 0.6.0."""
+    handle_probe = FeatureNegotiator._handle_probe
+
+    async def omit_format_4(negotiator, *arguments):
+        names = msgpack.decode(await handle_probe(negotiator, *arguments))
+        return msgpack.encode([name for name in names if name != "format-4"])
+
+    @simulate_wide_site
+    async def upload_file(site):
+        sizes = record_uploads(site)
+        await commit_release(site)
+        await wait_for_receipt(site)
+        assert max(sizes) // CHUNK_SIZE_BYTES == MAX_RANGE_CHUNK_COUNT
+
+    monkeypatch.setattr(FeatureNegotiator, "_handle_probe", omit_format_4)
+    upload_file()
