@@ -21,7 +21,7 @@ from tests.history.recorder import Recorder
 from tests.load.proxy_setup import configure_proxies, start_proxy
 from tests.upgrade.fleet import VERSIONS, Fleet, Version
 from tests.upgrade.mixed_faults import check_audits, format_window
-from tests.upgrade.mixed_shards import LARGE_DIMENSION, check_long_range_audits
+from tests.upgrade.mixed_shards import LARGE_DIMENSION
 from tests.upgrade.payload_files import release_update
 
 CASES = list(itertools.product((1, 2), VERSIONS))
@@ -71,7 +71,7 @@ class MixedGate:
         check_audits(fleet, site, frozenset({"journal-gap"}))
 
     def check_relayed_files(self) -> None:
-        """The released auditor must accept the journals of large uploads, or ask for an upgrade."""
+        """Both auditors must accept the journals of large uploads, whichever replica relays them."""
         fleet, site = self._fleet, self._site
         fleet.run_as("old", "owner", site, "policy", "approve-plan", "wide.toml", "--yes")
         fleet.elect_leader(self._group, self._versions, self._leader_version)
@@ -79,7 +79,7 @@ class MixedGate:
         with self._require_relay():
             for age_days, version in enumerate(VERSIONS, 5):
                 release_update(fleet, version, age_days, site)
-        check_long_range_audits(fleet, site)
+        check_audits(fleet, site, frozenset({"journal-gap"}))
 
     def lose_release(self) -> None:
         """The shard must be down, so that only the witnesses keep a trace of the release."""

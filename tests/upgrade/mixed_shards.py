@@ -15,19 +15,15 @@ LARGE_DIMENSION = 2**21  # An upgraded gate can then send a longer range of chun
 GATE_VERSIONS: tuple[Version, ...] = ("new", "old")
 
 
-def check_long_range_audits(fleet: Fleet, site: int) -> bool:
-    """Audit with both versions on one state directory. Return whether a journal has a long range."""
+def check_long_range_audits(fleet: Fleet, site: int) -> None:
+    """The released auditor must ask for an upgrade, and store no violation that this one would report."""
     records = read_send_records(fleet, site)
     max_length = max((record.chunk_end or 0) - (record.chunk_start or 0) for record in records)
-    print(f"site {site}: the longest range has {max_length} chunks")
-    if max_length > MAX_RANGE_CHUNK_COUNT:
-        report = fleet.run_as("old", "auditor", site, "audit", exit_code=None)
-        is_expected = not report.get("violations") and "upgrade needed" in str(report)
-        fleet.check(is_expected, f"site {site}: the old audit of long ranges gave {report}")
-    else:
-        fleet.run_as("old", "auditor", site, "audit")
+    fleet.check(max_length > MAX_RANGE_CHUNK_COUNT, f"the longest range has only {max_length} chunks")
+    report = fleet.run_as("old", "auditor", site, "audit", exit_code=None)
+    is_expected = not report.get("violations") and "upgrade needed" in str(report.get("warnings"))
+    fleet.check(is_expected, f"site {site}: the old audit of long ranges gave {report}")
     fleet.run_as("new", "auditor", site, "audit", "--check-payloads")
-    return max_length > MAX_RANGE_CHUNK_COUNT
 
 
 def check_mixed_shards(fleet: Fleet) -> None:
@@ -77,7 +73,7 @@ def upgrade_shard(fleet: Fleet) -> None:
         fleet.run_operator("new", "model", "verify")
 
     release_at_both_sites()  # `policy erase` has audited the earlier journal records with this version.
-    fleet.check(check_long_range_audits(fleet, 0), "the upgraded gate sent no long range")
+    check_long_range_audits(fleet, 0)
     for site, gate_version in enumerate(GATE_VERSIONS):
         gates = cluster.list_members(f"site-{site:04}-gate")
         cluster.erase_disks(*gates)

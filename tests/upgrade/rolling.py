@@ -225,7 +225,9 @@ class RollingUpgrade:
         window = TODAY - datetime.timedelta(days=14)
         fleet.check_upgrade_needed("releaser", site, "release", "outcomes.jsonl", "--window", window)
         fleet.check_upgrade_needed("auditor", site, "audit")
-        fleet.check_upgrade_needed("owner", site, "policy", "resume")
+        fleet.run_as("old", "owner", site, "policy", "pause")  # The released owner can still stop releases.
+        fleet.release("new", site, 14, exit_code=3)
+        fleet.run_as("old", "owner", site, "policy", "resume")
         trust_file = fleet.get_config("trust", site)
         fleet.run("old", "verify", "format-4-bundle", "--trust", trust_file, exit_code=2)
         fleet.run("new", "verify", "format-4-bundle", "--trust", trust_file)
