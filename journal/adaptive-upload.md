@@ -103,6 +103,7 @@ A gate that has seen it waits 6 s for a silent connection, for the next minute. 
 
 Copies are the shapers' bytes over three times the payloads. **A gap to 0.6.0 remains.** In the last run, the gates' ports received 1.10 copies, of which 0.05 were whole ranges, mostly repeated after a probe.
 The replicas' ports received 2.22, of which 0.11 were copies that a replica fetched although it was also sent the ranges.
+In the simulator, that happens once a peer's list of its forwards takes over 0.5 s. A longer wait would delay the copy for a receipt, so it stays a known issue. The real run's share of that cause was not traced.
 
 **A proxy that resets** a body over 1 MiB made each night's adapter fail 11 times, on every path to every replica, because the gate forgot the reset after each upload. The second such upload in a row now counts as a 413.
 

@@ -1,0 +1,35 @@
+"""Payload files between a shard's replicas, whose links lose many packets."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from egressgate.shard.peer_messages import ForwardsRequest
+from egressgate.shard.peers import Peer
+from tests.unit.aggregator.vendor import simulate_vendor
+from tests.unit.shard.test_ingest_workers import CHUNK_COUNT, delay_calls_to, deliver_entry, send_range
+
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/adaptive-upload.md")
+
+
+@pytest.mark.parametrize("delay_seconds", [0.1, pytest.param(0.7, marks=KNOWN_ISSUE)])
+def test_replica_does_not_copy_a_file_that_is_being_forwarded_to_it(delay_seconds):
+    async def call_after_retransmissions(peer, request):
+        await asyncio.sleep(delay_seconds if isinstance(request, ForwardsRequest) else 0)
+        return await call(peer, request)
+
+    @simulate_vendor(site_count=1)
+    async def upload_file(vendor):
+        site, index = await deliver_entry(vendor)
+        with (
+            delay_calls_to(2, 4.0),
+            mock.patch.object(Peer, "call", call_after_retransmissions),
+            mock.patch("egressgate.shard.file_copies.FileCopier._copy_file") as copy_file,
+        ):
+            await send_range(vendor, site, index, range(CHUNK_COUNT))
+            await asyncio.sleep(5)
+        copy_file.assert_not_called()
+
+    call = Peer.call
+    upload_file()
