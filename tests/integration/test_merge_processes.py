@@ -95,6 +95,38 @@ def test_failed_reader_process_leaves_no_version_process_or_file(
     assert run_operation(config_file, list_versions) == []
 
 
+async def report_pid_and_wait(_session: object, _job: object, file_descriptor: int) -> None:
+    os.write(file_descriptor, b"%d" % os.getpid())
+    await asyncio.Event().wait()
+
+
+def test_reader_process_gets_no_terminal_signal_and_ends_with_its_parent(config_file: Path) -> None:
+    read_descriptor, write_descriptor = os.pipe()
+    program = (
+        f"import {__name__} as tests; tests.run_operation(tests.Path({str(config_file)!r}), lambda session: "
+        f"tests.reader_processes.run_process(session, tests.report_pid_and_wait, None, {write_descriptor}))"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", program],
+        stderr=subprocess.PIPE,
+        pass_fds=[write_descriptor],
+        env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])},
+        process_group=0,
+    ) as parent:
+        os.close(write_descriptor)
+        reader_pid = int(os.read(read_descriptor, 32))
+        os.close(read_descriptor)
+        reader_group = os.getpgid(reader_pid)
+        parent.terminate()
+        try:
+            _, errors = parent.communicate(timeout=30)  # The reader shares that pipe.
+        except subprocess.TimeoutExpired:
+            os.kill(reader_pid, signal.SIGKILL)
+            raise
+    assert errors == b""
+    assert reader_group != parent.pid
+
+
 @pytest.mark.parametrize("timeout_seconds", [None, 90.0])
 def test_only_an_explicit_timeout_sets_a_deadline(config_file: Path, timeout_seconds: float | None) -> None:
     session = run_operation(config_file, lambda session: asyncio.sleep(0, session), timeout_seconds)

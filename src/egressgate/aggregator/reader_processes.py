@@ -49,6 +49,7 @@ async def run_process(
         stdout=pipe,
         pass_fds=[file_descriptor],
         env=os.environ | _ENVIRONMENT,
+        process_group=0,  # Ctrl-C would make each reader print a traceback. This process ends them below.
     )
     try:
         call = (session.config, session.timeout_seconds, run_job, job, file_descriptor)
@@ -71,6 +72,8 @@ def serve_job() -> None:
     config, timeout_seconds, run_job, job, file_descriptor = pickle.load(sys.stdin.buffer)
 
     async def run_in_session() -> object:
+        # The write end of a pipe becomes readable when the parent has ended, as it does on SIGTERM.
+        asyncio.get_running_loop().add_reader(sys.stdout, os._exit, 1)
         async with open_session(config, timeout_seconds) as session:
             return await run_job(session, job, file_descriptor)
 
