@@ -213,7 +213,9 @@ async def merge_preview(
             try:
                 output = await _compute_merge(session, attempt, label, recipe, pin.excluded_sites, source)
             except PayloadReadError as error:
-                raise error.reads[0].error or error from None
+                if isinstance(cause := (read := error.reads[0]).error, VerificationError):
+                    raise VerificationError(cause.check, f"{read.enrolment.site}: {cause.detail}") from None
+                raise
         refuse_later_withdrawals(output.definitions, later_reads)
         used_sites = (usage for usage in output.payload.sites if usage.release_count)
         if removed_sites := select_removed_sites(session.model_log_client.history_chain, used_sites):
@@ -273,14 +275,15 @@ async def publish_model(
         raise InputError("a publish needs a model file, unless it only drops tensors")
     async with session.limit_duration("reading the parent version"):
         history = await session.model_log_client.fetch_history()
-        files = await session.model_log_client.fetch_files(history.get_version(parent_version))
-    files = drop_tensors(files, dropped_tensors)
+        parent = await session.model_log_client.fetch_files(history.get_version(parent_version))
+    files = drop_tensors(parent, dropped_tensors)
     if model is not None:
         site_plans = []
         if plan is None and history.find_label(label) is None:  # A later approval must not fail a repeat.
             async with session.limit_duration("reading the sites' plans"):
                 site_plans = await fetch_plans_for_names(session, model, files.model)
-        files = build_published_files(plan, model, files, site_plans)
+        files = build_published_files(plan, model, files, site_plans, parent)
+    del parent  # It has the size of the new version.
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:

@@ -1,5 +1,6 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
@@ -121,11 +122,16 @@ def _decode_weights(model: bytes) -> Tensors:
 
 
 def build_published_files(
-    plan: Plan | None, model: bytes, parent: ModelFiles, site_plans: Iterable[Plan] = ()
+    plan: Plan | None,
+    model: bytes,
+    parent: ModelFiles,
+    site_plans: Iterable[Plan] = (),
+    whole_parent: ModelFiles | None = None,
 ) -> ModelFiles:
     """Return `model` as `build_initial_files` does, with the parent's value for each tensor that it omits.
 
     Without `plan`, `site_plans` show the other definitions that a tensor's name could mean.
+    `whole_parent` is `parent` before `drop_tensors`.
     """
     given, parent_model = _decode_weights(model), parent.model
     layouts = list_layouts(plan) if plan else read_model_metadata(parent_model).queries
@@ -153,7 +159,20 @@ def build_published_files(
     published = _complete_model(
         plan, given, _Model(parent_tensors, read_model_metadata(parent_model)), weight_type
     )
+    _carry_over_weights(published.tensors, whole_parent or parent)
     return check_file_sizes(drain_files(published.tensors, state, published.metadata, weight_type))
+
+
+def _carry_over_weights(tensors: Tensors, parent: ModelFiles) -> None:
+    """Give a new definition the float64 weights of one of `parent`, if it has their rounded values."""
+    rounded, unrounded = view_tensors(parent.model), _view_files(parent)[0]
+    sources = [name for name in sorted(rounded) if rounded[name].dtype != unrounded[name].dtype]
+    new_digests = filter(DIGEST_PATTERN.fullmatch, tensors.keys() - rounded.keys())
+    for name, source in itertools.product(new_digests, sources):
+        if (weights := tensors[name]).size == rounded[source].size:
+            source_weights = convert_weights(source, rounded[source], weights.size)
+            if np.array_equal(source_weights.ravel(), weights.ravel()):
+                tensors[name] = unrounded[source].reshape(weights.shape)
 
 
 def _view_files(files: ModelFiles) -> tuple[Tensors, Tensors]:

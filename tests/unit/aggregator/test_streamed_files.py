@@ -128,6 +128,18 @@ async def test_unreadable_files_defer_only_their_sites(vendor) -> None:
         await recompute_version(vendor.session, version)
 
 
+@simulate_vendor()
+async def test_pinned_merge_names_the_site_of_an_unreadable_file(vendor) -> None:
+    await deliver_night(vendor)
+    _, preview = await preview_merge(vendor.session, "first")
+    for error, error_type in (
+        (NotFoundError("lacks"), UnavailableError),
+        (VerificationError("payload-digest", "differs"), VerificationError),
+    ):
+        with fail_reads(vendor.sites[1:], error), pytest.raises(error_type, match="site-0001: "):
+            await merge_preview(vendor.session, "first", preview)
+
+
 @simulate_vendor(site_count=1)
 async def test_verification_tells_a_missing_file_from_a_lost_or_damaged_one(vendor) -> None:
     await deliver_night(vendor)

@@ -87,6 +87,29 @@ async def test_change_of_clip_norm_keeps_the_type_and_the_weights(vendor: Simula
     assert list(decode_model(await fetch_model(session))) == [plan.definition_digests["adapter"]]
 
 
+@pytest.mark.parametrize("dtype", SPACINGS)
+@pytest.mark.parametrize("dropped_tensors", [(), (DIGEST,)], ids=["kept", "dropped"])
+def test_new_definition_continues_the_float64_weights_of_a_pulled_file(dtype, dropped_tensors) -> None:
+    weights = 1 + SPACINGS[dtype] * np.array([0.3, 0.7, 5.4, -0.1])
+
+    async def publish_weights(vendor: SimulatedVendor) -> None:
+        session, client = vendor.session, vendor.session.model_log_client
+
+        async def publish_definition(model: bytes, clip_norm: float, parent_version: int, names=()) -> list:
+            plan = replace(PLAN, queries=(PLAN.queries[0], replace(PLAN.queries[1], clip_norm=clip_norm)))
+            await publish_model(session, str(clip_norm), model, parent_version, plan, dropped_tensors=names)
+            files = await client.fetch_files((await client.fetch_history()).get_version(None))
+            state = decode_model(bytes(files.optimizer_state))
+            return state[plan.definition_digests["update"] + precision.WEIGHTS_SUFFIX].tolist()
+
+        await initialize_model(session, "init", PLAN, encode_model({"update": weights}), dtype=dtype)
+        pulled = await fetch_model(session, query_name="update", plan=PLAN)
+        assert await publish_definition(pulled, 2.0, 1, dropped_tensors) == weights.tolist()
+        assert await publish_definition(ONES, 3.0, 2) == [1, 1, 1, 1]
+
+    run_scenario(publish_weights)
+
+
 def test_large_state_is_stored_in_parts(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(version_payload, "STATE_PART_SIZE_BYTES", 20_000)
     wide = Query(name="wide", kind="vector_sum", column="w", clip_norm=1, dimension=10_000)
