@@ -18,7 +18,10 @@ async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
     """Like `asyncio.gather`, but the first error cancels the other calls, and waits for their ends."""
     tasks = [asyncio.ensure_future(call) for call in calls]
     try:
-        return await asyncio.gather(*tasks)
+        # `asyncio.gather` would forward a cancellation, and the one below would then interrupt a cleanup.
+        for result in asyncio.as_completed(tasks):
+            await result
+        return [task.result() for task in tasks]
     finally:
         for task in tasks:
             task.cancel()

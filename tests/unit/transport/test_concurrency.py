@@ -1,33 +1,27 @@
-"""Only large files are transferred concurrently, and a failure leaves no transfer running."""
+"""`gather_results` returns only after the cleanup of every call."""
 
 import asyncio
 
 import pytest
 
-from egressgate.errors import UnavailableError
-from egressgate.ledger.payload_file import describe_payload
-from egressgate.node.event_loop import run_event_loop
-from egressgate.transport import concurrency
-
-FILES = [describe_payload(bytes(size_bytes)) for size_bytes in (1, 3, 2, 3)]
+from egressgate.transport.concurrency import gather_results
+from tests.simulation.runtime.loop import run_simulation
 
 
-@pytest.mark.parametrize(("min_bytes", "started_sizes"), [(100, [3]), (3, [3, 2]), (1, [3, 2, 1])])
-def test_failure_ends_every_transfer(monkeypatch, min_bytes: int, started_sizes: list[int]) -> None:
-    monkeypatch.setattr(concurrency, "MIN_BYTES_PER_TRANSFER", min_bytes)
-    started, ended = [], []
+def test_cancellation_does_not_interrupt_the_slower_cleanups() -> None:
+    finished_durations = []
 
-    async def transfer_file(file) -> None:
-        started.append(file.size_bytes)
+    async def wait_and_clean_up(cleanup_seconds: int) -> None:
         try:
-            await (asyncio.sleep(0) if file.size_bytes == 3 else asyncio.Event().wait())
-            raise UnavailableError("no space")
+            await asyncio.Event().wait()
         finally:
-            ended.append(file.size_bytes)
+            await asyncio.sleep(cleanup_seconds)
+            finished_durations.append(cleanup_seconds)
 
-    async def transfer_all() -> None:
-        with pytest.raises(UnavailableError, match="no space"):
-            await concurrency.transfer_files(FILES, transfer_file)
-        assert started == ended == started_sizes
+    async def cancel_calls() -> None:
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(1):
+                await gather_results(map(wait_and_clean_up, (1, 2, 3)))
 
-    run_event_loop(transfer_all())
+    run_simulation(cancel_calls())
+    assert finished_durations == [1, 2, 3]
