@@ -97,3 +97,29 @@ are taken first, and if they do not all fit, the exit code is 2 too.
 
 If a million or more exclusions would overflow the usage records, the sites with the most are deferred in the same way, and those of
 `--exclude-site` last; repeat that option for a deferred site. If they are still too large, the exit code is 2.
+
+## An independent test of merge algorithm 6 and the weight types
+
+An independent tester (a model) ran these on local clusters of real processes.
+
+### What held
+
+- A NumPy merge, written from `docs/merge-algorithm.md`, agreed within a relative error of 5e-16 on 16 fleets: 1 to 70 uneven sites, one to three nights, a weekly query,
+  each encoding, 65,536 to 261,124 values, and up to 4,096 tensors. It needs the limit on exponents, which `docs/protocol.md` has.
+- Huge, constant and random payloads, and another site's whole digest, gave the results of that reference or of algorithm 5.
+- A killed or paused shard replica, damaged chunks and missing copies changed no bit. A withdrawal or an erasure in mid-merge excluded or deferred its site.
+- The float64 weights and the optimizer's state survived a backup, a restore and a refill of the model log.
+
+### What failed
+
+| Failure | Change |
+| --- | --- |
+| A change of `clip_norm` kept only the rounded weights: 1.004487 became 1.0078125 | A new definition that is published with exactly the rounded weights of another takes its float64 ones. An existing definition's are still replaced |
+| After SIGTERM or SIGKILL, the reader processes finished their pass. They printed tracebacks then, and on Ctrl-C | A reader has its own process group, and ends when its output pipe closes |
+| `gather_results` cancelled a slow call twice, which interrupted its cleanup | Only its `finally` block cancels |
+| A pinned merge did not name the site of an unreadable file | It does |
+
+### What remains
+
+One site of five that claimed a count of 8e9 reversed the step, and one that claimed -8e9 made it zero, without an exclusion or a warning.
+Both are within the documented radius, and follow from the estimator of algorithm 5. Excluding a count far below -6τ, which no honest site releases, would remove the second, under a new algorithm number.
