@@ -48,6 +48,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [shard-compaction](shard-compaction.md): Removing payloads from a shard
 - [payload-delivery](payload-delivery.md): Payload files from a gate to its shard
 - [model-files](model-files.md): Model versions are files, and what large Raft records still need
+- [rounded-models](rounded-models.md): Sites pull float32 or bfloat16 weights, and the vendor keeps float64
 - [chunk-transfer](chunk-transfer.md): The chunk transfer's window and hedges
 - [uplink](uplink.md): From a gate's commit to its receipt
 - [adaptive-upload](adaptive-upload.md): Request sizes, slow replicas and repeated bytes
@@ -145,6 +146,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [usage-pages](usage-pages.md): A usage record is proven from one page
 - [fleet-pull](fleet-pull.md): A fleet pulls one version at once
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
+- [striped-merge](striped-merge.md): Merge algorithm 6 reads wide updates by column stripe
 
 ## Checks
 
