@@ -21,25 +21,30 @@ def check_new_site(fleet: Fleet) -> None:
         fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if not node.site))
         for version in VERSIONS:
             _start_site(fleet, version, stack)
-        merge = fleet.run_operator("new", "model", "merge", "--label", "joined")
-        fleet.check(merge.get("release_count") == 2 * len(VERSIONS), f"the merge gave {merge}")
-        for version in VERSIONS:
-            config = ("--config", f"{version}/auditor.toml")
-            fleet.run(version, "model", "pull", "--output", "model", *config)
-            report = fleet.run(version, "audit", *config)
-            findings = report["warnings"], {row["usage"] for row in report["releases"]}
-            fleet.check(findings == ([], {"merged"}), f"the audit of the {version} site has {findings}")
-        # The released command line cannot read the log of format 4, and must not report it as invalid.
-        for command in ("fleet status", "model verify", "model merge --label released"):
-            error = fleet.run_operator("old", *command.split(), exit_code=None).get("error")
-            fleet.check(not error or error["code"] == "upgrade-needed", f"the old {command} gave {error}")
-        fleet.run_operator("new", "model", "verify")
-        for version in VERSIONS:
-            fleet.run(version, "audit", "--config", f"{version}/auditor.toml")
+        # The released command line also reads the releases of a log of format 4.
+        for age_days, operator_version in enumerate(("new", "old"), 1):
+            _merge_window(fleet, operator_version, age_days)
+
+
+def _merge_window(fleet: Fleet, operator_version: Version, age_days: int) -> None:
+    window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=age_days)
+    arguments = ("outcomes.jsonl", "--window", window, "--query", "tasks", "--query", "update")
+    for version in VERSIONS:
+        fleet.run(version, "release", *arguments, "--config", f"{version}/releaser.toml")
+    fleet.run_operator(operator_version, "fleet", "status")
+    merge = fleet.run_operator(operator_version, "model", "merge", "--label", operator_version)
+    fleet.check(merge.get("release_count") == 2 * len(VERSIONS), f"the {operator_version} merge gave {merge}")
+    for version in VERSIONS:
+        fleet.run_operator(version, "model", "verify")
+        config = ("--config", f"{version}/auditor.toml")
+        fleet.run(version, "model", "pull", "--output", "model", *config)
+        report = fleet.run(version, "audit", *config)
+        findings = report["warnings"], {row["usage"] for row in report["releases"]}
+        fleet.check(findings == ([], {"merged"}), f"the audit of the {version} site has {findings}")
 
 
 def _start_site(fleet: Fleet, version: Version, stack: contextlib.ExitStack) -> None:
-    """Join with the name and the directory `version`, start the replicas, and release."""
+    """Join with the name and the directory `version`, and start the replicas."""
     vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
     replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
     runtime_root = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
@@ -52,8 +57,5 @@ def _start_site(fleet: Fleet, version: Version, stack: contextlib.ExitStack) -> 
         arguments = ("-m", "egressgate", "gate", "serve", "--config", f"{version}/gate-{index}/node.toml")
         process = stack.enter_context(fleet.start_process(version, f"{version}-gate-{index}", *arguments))
         stack.callback(process.terminate)
-    window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
-    arguments = ("outcomes.jsonl", "--window", str(window), "--query", "tasks", "--query", "update")
-    fleet.run(version, "release", *arguments, "--config", f"{version}/releaser.toml")
     log_format = fleet.run(version, "policy", "show", "--config", f"{version}/owner.toml").get("log_format")
     fleet.check(log_format == LOG_FORMATS[version], f"the {version} site has log format {log_format}")
