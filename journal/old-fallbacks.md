@@ -20,3 +20,13 @@ and several of them skipped a check.
 - The witness's challenge, in which a checkpoint endorses an unsigned link, was documented as the path of 0.5.0 gates. Deleting it failed
   `test_other_replicas_endorse_the_successor_of_a_leader_with_revoked_keys`: a restored leader whose own keys are revoked has no other way without the vendor. It stays.
   For such a leader, the owner's key alone can still delay the change by sending a second link, until the vendor runs `vendor confirm-rosters`.
+
+## What the checks beside 0.6.0 found
+
+An independent tester (a model) ran `tests/upgrade` against 0.6.0. No failure came from the deletion.
+
+- **A false, permanent violation.** An upgraded gate refuses to show a range of over 4 chunks to an auditor of 0.6.0. But a relay of 0.6.0 journalled its leader's long ranges and showed them, and the stored `unjustified-send` outlasted the auditor's upgrade.
+  Long ranges now wait until every replica of the gate is upgraded. Waiting for log format 4 was not built: it would also spare old shards and auditors, but slow every site that delays the activation.
+- **A failed merge.** An upgraded command line asked a shard replica of 0.6.0 for up to 32 chunks, and exited with 2. It now splits a refused range.
+- **Not fixed.** An upgraded gate needed about 25 s for 16 MiB to a shard of 0.6.0, and a gate of 0.6.0 about 3 s (one run, on a busy machine). The documented order excludes that pair.
+- **By review.** `outcomes seal` no longer recognises a part that a writer of 0.5.0 left in a store after a failed seal, so such a day must be sealed before the upgrade.
