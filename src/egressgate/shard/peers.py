@@ -109,18 +109,6 @@ class PeerGroup:
     def count_restarts(self) -> int:
         return sum([peer.restart_count for peer in self.peers.values()])
 
-    def lacks_feature(self, name: str) -> bool:
-        """Return whether a member has reported features that do not include `name`."""
-        reports = (peer.feature_names for peer in self.peers.values())
-        return any(names is not None and name not in names for names in reports)
-
-    def require_feature(self, name: str) -> None:
-        """Raise unless a majority has reported `name`, and no member has reported that it lacks it."""
-        if self.lacks_feature(name):
-            raise UnavailableError(f"the feature {name} needs every replica of the shard to be upgraded")
-        if 1 + sum(peer.feature_names is not None for peer in self.peers.values()) < self.majority:
-            raise UnavailableError("no majority of the shard's replicas has reported its features")
-
     def start_receiving(self, handle_request: RequestHandler) -> None:
         self._handle_request = handle_request
         self._network.set_receiver(self)

@@ -178,12 +178,6 @@ class ShardReplica:
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
 
-    def lacks_feature(self, name: str) -> bool:
-        return self._group.lacks_feature(name)
-
-    def require_feature(self, name: str) -> None:
-        self._group.require_feature(name)
-
     def store_record(self, record: Record, replay: Replay | None = None) -> bytes | None:
         """Append `record` to this replica alone. Return its encoding, or None if it would change nothing."""
         return self._exchanger.store_record(record, replay=replay)
