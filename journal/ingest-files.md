@@ -53,13 +53,26 @@ These rows were measured on a machine with a load average of 30 to 40, with one 
 | The state process creates, syncs the file and syncs its name, in three thread calls | 1.08 MB | 14 to 17 | 15 to 19 | 31 to 37 |
 | It creates inline, and a worker syncs a whole file with its write | | 12 to 14 | 16 to 19 | 35 to 40 |
 
-Without files, a site costs the state processes 4.3 to 5.3 ms. So a file of 1 MB costs each replica's state process about 2.5 ms, which is not yet small: two calls from a worker, a creation, a rename, a directory sync, and three more rounds between replicas.
+These are from a quiet machine of 32 cores, with the gate's own request sizes: `--rank 8 --sites 340` and `--rank 120 --sites 30`, in three alternating runs of three rounds. The later commit also has other changes to the gate and the transport.
+
+| Commit | Files | Requests a site | State processes, ms | Workers, ms | MB for each CPU second | In the first round |
+| --- | --- | --- | --- | --- | --- | --- |
+| fb85655a, before the last row's change | 1.08 MB | 2 | 13 to 16 | 14 to 18 | 32 to 40 | 24 to 32 |
+| e82b2ef1 | | 2 | 10 to 12 | 14 to 15 | **41 to 45** | 33 to 38 |
+| fb85655a | 16.2 MB | 11 | 27 to 35 | 172 to 193 | 72 to 82 | 64 to 68 |
+| e82b2ef1 | | 22 | 33 to 40 | 197 to 219 | **63 to 71** | 53 to 56 |
+
+**Both targets are missed.** At 16 MB the later commit is worse. Its gate divides a file into twice as many requests, which is the probable cause; that was not timed by itself.
+
+Without files, a site costs the state processes 4.3 to 5.3 ms. So a file of 1 MB costs each replica's state process about 2 to 2.5 ms, which is not yet small: two calls from a worker, a creation, a rename, a directory sync, and three more rounds between replicas.
 Its profile is flat.
 
 **What stands in the way at 1 MB.** The target allows 21.7 ms for a site. Under `cProfile`, TLS, its copies and the two hashes took 13 ms in the workers. Three writes take about 2.5 ms, and the entries 4.5 ms, which leaves under 2 ms for everything else.
 The request's signature covers a hash of the whole body, so every byte is hashed twice. A signature over the chunk digests would save 1.1 ms for each MB, but changes the protocol.
 
 Not done, for an estimated 2% of the CPU time: granting from the delivery's confirmed state, without another majority round. It would add cached state to a trust decision.
+
+An empty replica refilled 222 MiB of adapters in 1.3 to 1.6 s, against 2.7 to 3.3 s for 0.6.0 (`shard_refill --sites 30 --nights 7 --rank 8`; two runs each, on a busy machine).
 
 ## Wrong guesses
 
@@ -69,5 +82,7 @@ Not done, for an estimated 2% of the CPU time: granting from the delivery's conf
 - A delay was expected to bound a site that repeats chunks. With many connections it does not, so such a site now loses its grant and is refused.
 
 ## Left as it is
+
+A peer that does not answer within 0.5 s counts as forwarding nothing, so that a dead one delays no copy for long. With 25% packet loss between replicas, about 5% of their bytes were therefore probably sent twice ([adaptive-upload](adaptive-upload.md)).
 
 A probe lists the chunks that a peer is still forwarding, unless a copy of the whole file is advancing. Waiting for them would save some bytes after a gate changes replicas, but would tie that gate to the slow replica that it has just left.
