@@ -106,6 +106,7 @@ On eight quiet cores the first input still took 1.38-1.48 s, or 2.7 times its ha
 | Idle threads take stripes. The thread that queued the last pass had added it alone | 0.1-0.2 s, within the noise of single runs |
 | Twice as many parts are queued, so that the last ones precede those stripes | About 0.1 s |
 
+With all three, it takes 0.95-1.01 s there, or 1.81-1.92 times its hashing. Few units amortize the totals' page faults less: eight bfloat16 units of 134 million values took 2.9 times their hashing, in 1,136 MiB.
 Taking stripes before a unit instead of after it gained nothing: the thread with the last unit then took them alone.
 
 For the second input, `benchmarks.wide_vectors` reports a difference from NumPy: 46 values differ by one grid unit, where it allows 35. NumPy adds the squares in another order.
