@@ -1,6 +1,6 @@
 # Open leads
 
-These are suspected bugs that nobody has reproduced, untested areas, and speed work. A lead that states a behaviour has no script or test either. The README lists reproduced bugs. [Others showed no new bug](refuted-leads.md).
+These are suspected bugs that nobody has reproduced, untested areas, and speed work. A lead that states a behaviour has no script or test either. [Known issues](../docs/known-issues.md) lists reproduced bugs. [Others showed no new bug](refuted-leads.md).
 
 | Part | Lead |
 | --- | --- |
@@ -19,6 +19,23 @@ These are suspected bugs that nobody has reproduced, untested areas, and speed w
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
 
 Beyond [what the manual lists as never run](../docs/deployment.md#what-was-validated), nobody has run `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
+
+## Left open by the work on 0.7.0
+
+Independent testers (models) saw these once, or read them in the code. None has a test.
+
+| Part | Lead |
+| --- | --- |
+| Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. The cause is unproven |
+| Uploads | A proxy that silently stalls large bodies cost 31 s and about five copies. While forwarding is slow, gates repeat 6 to 12% of their bytes after a probe |
+| Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
+| Gate | Seven abandoned uploads of 42 million totals took a leader to 403 MiB, and delayed the next release by 40 s. OpenDP's variable time is now part of the latency that the vendor sees |
+| Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
+| Accumulator | Five concurrent windows kept five sums, in 2.2 GiB. `policy approve-plan` does not warn of a changed cadence. GCS, Azure, NFS and `gate recover` are untried |
+| Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
+| Models | Earlier versions' states are never deleted: 1.1 GB for each version and replica, at 42 million values under Adam. `model publish` peaks at 2,780 MiB there. A merge may saturate weights that overflow their type |
+| Merges | One stale wide release can make a first merge without `model init` choose float32. After an erasure in mid-merge, the message says that the gate refills the file |
+| Old programs | `/v1/mirrored-logs` has no caller but tests |
 
 ## What payload files still lack
 

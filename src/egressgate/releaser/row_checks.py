@@ -39,7 +39,7 @@ _CELL_TYPES = {"e": "float16", "E": "bfloat16", "f": "float32", "d": "float64"}
 _STATUS_DESCRIPTIONS = {
     RowStatus.NOT_A_NUMBER: "is not a number, or for a vector not one flat list of numbers",
     RowStatus.WRONG_LENGTH: "has another length, or other tensor names or shapes, than the plan",
-    RowStatus.NON_FINITE: "has a NaN, an infinity or a null element; write None for a row without a value",
+    RowStatus.NON_FINITE: "has a NaN, an infinity or a null element; omit the row",
     RowStatus.UNLISTED_CATEGORY: "is not in `categories`; write None for a row without a category",
 }
 

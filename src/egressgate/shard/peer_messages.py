@@ -150,7 +150,7 @@ LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
 # Refused during the receiver's refill. Otherwise the reply is `AbsentFiles`, and a search for them starts.
 REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 
-TRANSFER_FEATURE = "transfer/1"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
+TRANSFER_FEATURE = "transfer/2"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
 WORKERS_FEATURE = "ingest-workers/1"  # `ForwardsRequest` and `CompleteRangeRequest`.
 # Every supported release has these, but a replica of 0.6.0 still requires its peers to report them.
 _BASE_FEATURES = ("rosters", "proposal-revision", "payload-files", "erasure", "targeted-proposals")

@@ -139,7 +139,7 @@ def _encode_declared_cell(column: str, cell: Any, shapes: Shapes) -> EncodedCell
     if encoded_cell is None or not encoded_cell.layout.value_count:
         raise InputError("more values than a query can have, or a name that is not valid Unicode")
     if not has_finite_values(encoded_cell.data, encoded_cell.layout.dtype):
-        raise InputError("a NaN, an infinity or a null element; omit the row, or write None as its cell")
+        raise InputError("a NaN, an infinity or a null element; omit the row")
     return encoded_cell._replace(is_inline=False)  # A declared column holds no unit or label.
 
 
