@@ -42,3 +42,5 @@ Where witnesses have hosts of their own, this does nothing. By itself, with one 
 The roster's proof could overlap the reading, and save distant sites 0.27 s. It would show the vendor [how long the reading takes](roster-proof.md).
 
 **The questions for a third run:** does the larger window remove the tail, which one machine did not reproduce, and how does the result compare with 0.6.0 on one layout?
+
+**The questions for a fourth run:** does a restart of the window remove the losses on reused connections, what do a slow and a lost machine cost then, and how does Flower compare in the same run?
