@@ -128,14 +128,16 @@ The 12,814 gradients have 55.4 GB. All nights use one copy, whose day is renamed
 ## Separate machines
 
 A site's inputs, link and checks depend only on its index and the seed, and `report.py` needs only the sites' results. So a machine can run a slice of the sites, as in `fleet_hosts`.
-`benchmarks.adapter_night.hosts` has the steps, and `emulated_hosts/adapter-night` runs them on one machine. A site machine shapes its own links, and masquerades its sites. Nothing there limits the vendor's 1 Gbit/s.
+`benchmarks.adapter_night.hosts` has the steps, and `emulated_hosts/adapter-night` runs them on one machine. A site machine shapes its own links, and masquerades its sites.
+It also limits them to their fair share of the vendor's link. A limit on each vendor machine was rejected, because a lost machine would take a third of the link with it; and so was one router, whose tunnel would be the limit.
+The shares are fixed, so a machine cannot use what another leaves. With `--mtu 9000`, the initial window is two packets, so that slow start takes as long as with 1,500 bytes.
 
 The machines share only a start time. Each triggers its faults by its own byte counters, and checks its own sites' history, which has 1.4 MB for each adapter. The roofline takes the compute of the busiest machine.
 
 **The question for them.** On 32 cores, the first 7 s of a night are CPU-bound, `serve` takes over twice as long as plain TCP, and float32 inputs do not fit in memory.
 How much of that remains when sites and the vendor share no cores, and is the shard's one core then the limit? Three vendor machines and twelve site machines, of eight cores each, leave under 2 s of CPU time for each core.
 
-**The answer,** at `318c38ca`, with the nights in [the manual](../docs/performance.md#the-adapter-night): the shard's one core. The median site commits after 1 to 3 s, and then spends about 6 s on its chunks, whatever its link.
+**The answer,** at `318c38ca`, with [these nights](where-the-time-goes.md#earlier-figures-of-the-manual): the shard's one core. The median site commits after 1 to 3 s, and then spends about 6 s on its chunks, whatever its link.
 The three replicas use 27 to 32 CPU seconds, so one replica's share is about the night's length. The largest site reads for 5.6 s, which predates [hashing inside the clipping loop](wide-vectors.md).
 
 | Target | Result |

@@ -37,10 +37,31 @@ Where witnesses have hosts of their own, this does nothing. By itself, with one 
 | Without | 3.9, 5.2 | 6.1, 9.8 | 72 of 403 |
 | With | 2.7, 3.2 | 5.0, 8.7 | 6 of 374 |
 
+## Reused connections overflowed the link
+
+**The questions for the third and fourth runs:** do these changes remove the tail, which one machine did not reproduce, and how does the result compare with 0.6.0, plain TCP and Flower on one layout?
+
+With the open window, a first night's p99 was 6.8 s, against 7.6 and 7.8 s in the run before. But later nights were no faster. Their uplinks offered 1,500 Mbit/s to a link of 1,000, and distant sites' entries took up to 2.8 s longer than a round trip.
+BBR resumes at its last rate after any idle time, and most sites had measured theirs while others were idle. A connection now returns to Reno after 5 s of idleness, which restarts its window, and takes BBR again with its next large body.
+
+A variant of `benchmarks.shared_link` reproduced it: 68 sites share 200 Mbit/s, keep their connections, and send 10 KB of entries first. Cells cover five nights after the first, in one run each, or two for the second and last rows.
+
+| Option | The last entries are stored, s | The last site, s | Copies offered |
+| --- | --- | --- | --- |
+| Unchanged | 3.1 to 3.8 | 5.7 to 7.0 | 1.23 to 1.46 |
+| **Every connection restarts** | 1.9 to 2.5 | 5.1 to 6.2 | 1.08 to 1.10 |
+| Only those below 100 ms restart | 3.1 to 3.5 | 6.0 to 9.8 | 1.19 to 1.32 |
+| Those use CUBIC instead, and the others keep their rate | 3.0 to 3.1 | 5.4 to 6.6 | 1.12 to 1.20 |
+| All restart, and those below 60 ms use CUBIC | 1.9 to 2.6 | 5.2 to 5.9 | 1.08 to 1.10 |
+
+The last row ties with the second, and CUBIC would be slow on a lossy link. On separate machines, a second night's copies fell from 1.32 to 1.15.
+
+## After a power loss
+
+An upload has two remedies for a silent replica: its call's hedge, and the race's trial. The race judged the hedge by the lost attempt's progress, cancelled it after 1 to 2 s, and started a third copy. It now judges the newest attempt.
+
 ## Rejected
 
-The roster's proof could overlap the reading, and save distant sites 0.27 s. It would show the vendor [how long the reading takes](roster-proof.md).
-
-**The questions for a third run:** does the larger window remove the tail, which one machine did not reproduce, and how does the result compare with 0.6.0 on one layout?
-
-**The questions for a fourth run:** does a restart of the window remove the losses on reused connections, what do a slow and a lost machine cost then, and how does Flower compare in the same run?
+- **The roster's proof during the reading** would save distant sites 0.27 s. It would show the vendor [how long the reading takes](roster-proof.md).
+- **Two or three connections for a distant adapter,** to shorten its slow start. The last of 68 sites took 4.0 to 4.7 s and 4.9 to 5.1 s, against 4.3 to 4.5 s with one. Two gained 0.4 s after a lost zone.
+- **Leaving a silent replica as soon as a trial ends.** The last site tied after a lost zone (8.6 to 8.7 s against 8.4 to 8.7), and in one run at 25% loss the link carried 3% more bytes.

@@ -1,5 +1,69 @@
 # Where the time of an adapter night goes
 
+## 0.7.0 against 0.6.0
+
+**Method.** [The adapter night](adapter-night.md) at full size, through the Python API, at `4946bc1b` and `fcc07a50` alternately: 340 sites on twenty virtual machines, and the vendor on three. Each has 8 AMD EPYC cores.
+Both fleets ran at once on the same links and bfloat16 inputs, and the other one idled. Packets have 1,500 bytes, and the vendor's link is shaped. Each night has new releaser processes. The raw records were not kept.
+
+**The limit is 3.8 s:** 0.6 to 0.7 s for the busiest site machine's hashing, clipping and noise, and 3.16 s on the vendor's link. Three runs measured that. This one's rates gave 4.15 s, which is not used.
+Every site's own limit is the minimum of 4 s.
+
+| Seconds | Median | p99 | The last | p99 over the limit | p99 slowdown | Vendor's CPU s | Copies offered |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 7.0, 27.3, 7.2 | 11.3, 34.3, 23.5 | 11.4, 34.4, 23.7 | 3.0, 9.0, 6.2 | 2.8, 8.6, 5.9 | 28, 50, 34 | 1.08 to 1.14 |
+| 0.7.0 | 3.9, 3.6 | **6.3, 6.3** | 8.0, 7.0 | **1.7, 1.7** | 1.6, 1.6 | 17, 16 | 1.13, 1.15 |
+
+The CPU time is the shard's. Copies include headers, and packets that a link dropped. **The target of 1.5 times is missed,** and so is that of 1.1 copies.
+Several nights were lost because a site machine was still checking the previous one: the third of 0.7.0, one with a slow machine, one with a power loss, and two of `releaser serve`. The pause between nights was 28 s, and the default of 40 s is safer.
+
+The tables show the third night of 0.6.0 and the second of 0.7.0. Each cell has the seconds until half, 90% and all of the sites had finished that phase.
+
+| Phase | 0.6.0 | Share until 90% had finished | 0.7.0 | Share | The site is |
+| --- | --- | --- | --- | --- | --- |
+| Set-up | 0.12, 0.18, 0.26 | 0.5% | 0.10, 0.17, 0.30 | 2.1% | computing |
+| Reading | 0.53, 0.78, 2.04 | 2.0% | 0.49, 0.76, 3.96 | 8.4% | computing |
+| The roster's proof | 0.71, 1.02, 2.26 | 0.6% | 0.66, 0.99, 4.26 | 2.8% | waiting for the witnesses |
+| Totals to the gate, and noise | 0.98, 1.24, 2.44 | 0.7% | 0.88, 1.22, 4.65 | 4.2% | sending and computing |
+| Replication | 0.98, 1.25, 2.45 | 0.4% | 0.96, 1.32, 4.85 | 1.7% | sending, and on disk |
+| Cosigning | 1.14, 1.48, 2.63 | 0.7% | 1.16, 1.66, 5.09 | 3.5% | waiting for the witnesses |
+| Entries to the shard | 1.99, 4.34, 5.83 | 5.3% | 1.43, 2.24, 5.33 | 6.1% | waiting for the shard |
+| Chunks to the shard | 7.20, 23.21, 23.72 | 39.7% | 3.55, 5.13, 6.95 | 39.5% | sending, or waiting for the shard |
+| Finished | 7.20, 23.23, 23.73 | 49.8% | 3.56, 5.16, 6.96 | 30.9% | idle |
+
+| Until 90% had finished | CPU busy | Taken by the host | Disk busy | Mbit/s | Cores of the shard replica |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0, each site machine | 8 to 19% | 0 to 22% | 1 to 3% | Sends 7 | |
+| 0.6.0, the vendor's three | 17, 11, 13% | 50, 9, 2% | 10, 4, 4% | Receive 126 to 135 | 0.61, 0.41, 0.44 |
+| 0.7.0, each site machine | 23 to 49% | 0 to 45% | 3 to 20% | Sends 28 to 34 | |
+| 0.7.0, the vendor's three | 31, 28, 33% | 2, 20, 32% | 12, 19, 25% | Receive 553 to 562 | State 0.36 to 0.42, workers 0.51 to 0.67 |
+
+With 0.7.0, the uplinks offered 12, 266, 916, 1,120, 1,047, 1,005, 870, 724, 485, 222, 80 and 21 Mbit/s in successive half seconds.
+
+**Why the last were last.** With 0.6.0, they waited for the replica on the slowest machine. With 0.7.0, the long tail is 1.8 s. Three of the last six had 4 Mbit/s and 250 ms, one read for 3.8 s, and two spent over 4 s on their chunks, which was not traced.
+
+### Each round
+
+Each row is a run on other machines, so only the third and fourth have 0.6.0 beside them. [Another entry](metadata-path.md) has the causes.
+
+| Code | p99, s | With a slow machine | With a power loss | 0.6.0 |
+| --- | --- | --- | --- | --- |
+| 0.6.0; and with four shards | 15.3; 9.1 | | | |
+| Ingest workers and large requests | 7.6 | 9.8 | | |
+| The same run: and a preference for hosts that keep up | 7.8, of 323 sites | 8.7 | 10.9 | |
+| And an open receive window, with other changes of that hour | 6.8, 7.1, 6.7 | 7.2 | 9.5 | 29.1, 21.0, 20.9 |
+| And a slow start on reused connections | 6.3, 6.3 | 9.1 | 8.9, of 323 sites | 11.3, 34.3, 23.5 |
+
+### What stands in the way
+
+- **The worst links.** Such a site has its entries stored after about 1.9 s, of which three round trips take 0.8 s. Its chunks then take 3.3 s with TCP's slow start, and one lost packet in a small request adds 0.5 to 1 s.
+  Plain TCP with BBR had a p99 of 5.2 to 6.6 s in the same run, without any reading, witness or disk.
+- **The sites' fixed CPU time.** The vendor's link is nearly idle for the first second, while 17 sites share eight cores. Each uses 0.6 CPU seconds in its releaser and gates, and the profiles are flat.
+  Where pandas is installed, PyArrow imports it in a process's first release, for 0.4 s more. These machines had none.
+- **A slow machine:** the target of twice the limit was met once (7.2 s) and missed twice. In the last run, other tenants also took 35% and 50% of the two healthy machines, and the uplinks stayed near 600 Mbit/s.
+- **A power loss:** 2.3 times the limit. A gate notices the silence after about 2 s, and the worst link then sends its whole adapter again, on a new connection. A shorter timeout repeats bytes on a congested link.
+
+## 0.6.0
+
 **Method.** [The adapter night](adapter-night.md) at full size, through the Python API, at `cc119bcf`: 340 sites on twelve virtual machines, and the vendor on three. Each has
 8 AMD EPYC cores. The inputs are float32, in memory. `python -m benchmarks.adapter_night.hosts report` prints the phases, and what each machine's kernel counted.
 The machines' traffic runs through tunnels that use their cores, and other tenants took up to 37% of one vendor machine's time. The raw records were not kept.
@@ -18,7 +82,7 @@ The vendor's link was not shaped in these runs.
 
 The first row's nights delivered everything without an election, and the history checker found no violation. It was not run on the other rows.
 
-## The fourth night of the first row
+### The fourth night of the first row
 
 A site's release took 6.03 s at the median and 16.09 s at p99. An auditor's poll took 0.084 s at p99. The long tail, from 90% to the last site, is only 0.25 s.
 
@@ -45,12 +109,12 @@ A site's release took 6.03 s at the median and 16.09 s at p99. An auditor's poll
 **Why the last were last.** They waited for a slower machine. About a third of the sites upload to each shard replica, and stay with it while it answers. The replica on the machine
 that lost 37% of its time was saturated until 16 s, while the other two used about 0.2 cores after 6 s. With four shards, the last tenth are mostly the sites with 250 ms or 4 Mbit/s.
 
-## What stands in the way
+### What stands in the way
 
 - A shard replica has one core, and every replica stores every byte. Four shards bring the night within twice the limit.
 - A gate does not leave a replica that is slow but answers, and that replica does not put its own uploads before the files that it copies.
 
-## Did 0.6.0 lengthen the tail?
+### Did 0.6.0 lengthen the tail?
 
 The table suggests so, but nothing controlled the time that the hosts took. Two comparisons of 0.5.0 and `12d4de9a` therefore ran on one machine with 32 cores that ran nothing else,
 with 340 sites and small bfloat16 inputs, in three alternating runs each. No night had a violation.
@@ -64,3 +128,18 @@ with 340 sites and small bfloat16 inputs, in three alternating runs each. No nig
 
 The ranges overlap, and an equally slow replica gives 0.5.0 the same tail. In that second night, the median site took 9.4 to 11.4 s and 10.3 to 10.6 s. So the difference on separate machines did not reproduce, and remains unexplained.
 The shard used about 8% more CPU time: 25 to 27 s against 23 to 25 s for its three replicas, and 34 to 35 s against 30 to 32 s with the slow one.
+
+### Earlier figures of the manual
+
+They have twelve site machines, float32 inputs and no limit on the vendor's link. The first two rows are of 0.6.0, and the others of 0.5.0.
+
+| Night | Roofline, s | p99 of each night, s | Maximum, s |
+| --- | --- | --- | --- |
+| Python API | 4.5 | **18.2, 16.9, 17.0, 16.1** | 18.8 |
+| The same with four shards | 4.5 | 8.3 or less, in three nights | 8.3 |
+| 34 leaders killed or paused in mid-upload, resets at 34 sites, and 0.5% loss | 4.8 | 11.5, 11.4, 11.4 | 11.8 |
+| The same, and a shard replica loses power | 4.8 | 15.4, 13.3 | 16.6 |
+| One of the vendor's three zones is lost | 4.8 | 13.1, 14.0 | 14.5 |
+| `releaser serve`, from its send time | 3.2 | 8.6, 12.8, 10.1 | 12.8 |
+| Flower 1.42 with TLS sends float32 tensors, without noise or storage | | 20.9, 19.2, 17.6 | 21.6 |
+| Plain TCP sends one byte for each value | 3.2 | 5.4, 8.3, 8.2 | 9.3 |
