@@ -109,3 +109,12 @@ In the simulator, that happens once a peer's list of its forwards takes over 0.5
 
 **At 128 kbit/s,** the first adapter's request was cancelled after 60 s while it still moved. The upload took 220 s and 3.2 copies, against 92 to 119 s with 0.6.0. Moving bytes now restart that timeout, and it took 110 s and 1.6 copies.
 At 500 kbit/s both versions took about 20 s.
+
+## A hung replica behind a proxy
+
+`test_stalls.py` failed once, with a wait of 6.8 s, when a shard replica's disk stalled. That replica still answered entries, with its peers' majority, so the gate sent it the chunks.
+A proxy hides a body's progress, so the race took every request for alive until `MAX_CHUNK_OVERDUE_SECONDS`, even one of 17 kB. The next upload then started at the same replica.
+The test seldom showed this, probably because its earlier faults move the gate to another replica. With the disk's fault alone, six of eight runs failed, with waits of up to 12.3 s.
+
+A request behind a proxy now counts as moving only for the time of its bytes at `MIN_CHUNK_BYTES_PER_SECOND`, and uploads avoid for a minute the replica that the last one left.
+With both changes, eight of eight runs passed, and the longest wait was 2.8 s. They were not measured apart, and the night was not measured again. A body of over 310 kB still gets 6 s.

@@ -84,11 +84,15 @@ async def deliver_files(
 
     A failure ends its file and the later ones. It is raised once the earlier files are complete.
     """
-    race = ReplicaRace(urls, path.round_trip_seconds, asyncio.get_running_loop().time(), record_progress)
+    loop = asyncio.get_running_loop()
+    urls = sorted(urls, key=lambda url: loop.time() < path.avoidance_end_times.get(url, 0))
+    race = ReplicaRace(urls, path.round_trip_seconds, loop.time(), record_progress)
     max_range_length = min(upload.max_range_length for upload in uploads)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)
     await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)
     path.record_completion()
+    if race.get_preferred_url() != urls[0]:  # A replica whose disk hangs may still answer other requests.
+        path.avoidance_end_times = {urls[0]: loop.time() + MAX_CALL_SECONDS}
 
 
 async def download_chunks(

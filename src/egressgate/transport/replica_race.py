@@ -21,6 +21,7 @@ from egressgate.transport.interfaces import RequestMonitor
 from egressgate.transport.timing import (
     CHUNK_LATENCY_FACTOR,
     MAX_CHUNK_OVERDUE_SECONDS,
+    MIN_CHUNK_BYTES_PER_SECOND,
     MIN_CHUNK_OVERDUE_SECONDS,
 )
 
@@ -33,12 +34,13 @@ _NEW_CONNECTION_ROUND_TRIP_COUNT = 6
 
 @dataclass(slots=True, eq=False)
 class RangeRoute:
-    """Connects the race with the sender of one request, which sets `url` and `monitor`."""
+    """Connects the race with the sender of one request, which sets `url`, `monitor` and `size_bytes`."""
 
     urls: Sequence[str] = ()  # In the order of preference.
     is_raced: bool = False  # The race repeats it if its replica is slow, so the sender must not.
     url: str = ""  # Of its newest attempt, and finally of its reply.
     monitor: RequestMonitor = field(default_factory=RequestMonitor)
+    size_bytes: float = math.inf  # Of its body.
 
 
 @dataclass(slots=True)
@@ -77,6 +79,9 @@ class ReplicaRace:
         self._requests: dict[RangeRoute, _RunningRequest] = {}
         self._samples: dict[str, _Sample] = {}  # The last reply of each URL.
         self._proof_factor = 1
+
+    def get_preferred_url(self) -> str:
+        return self._urls[0]
 
     def start_request(self, chunk_count: int, start_time: float, *, is_trial: bool = False) -> RangeRoute:
         urls = self._urls
@@ -121,10 +126,12 @@ class ReplicaRace:
                 if request.is_losing_packets:
                     self._proof_factor = CONGESTION_FACTOR
             request.is_losing_packets = progress.loss_time + MIN_CHUNK_OVERDUE_SECONDS / 2 <= now
-            # A proxy acknowledges bytes before it has forwarded them.
-            if progress.transfer_seconds > request.transfer_seconds or progress.is_acknowledged is None:
+            if progress.transfer_seconds > request.transfer_seconds:
                 request.transfer_seconds = progress.transfer_seconds
                 request.activity_time = max(request.activity_time, now)
+            if progress.is_acknowledged is None:  # A proxy acknowledges bytes before it has forwarded them.
+                forwarded_time = progress.send_time + route.size_bytes / MIN_CHUNK_BYTES_PER_SECOND
+                request.activity_time = max(request.activity_time, min(now, forwarded_time))
             request.activity_time = max(
                 request.activity_time, progress.send_time + progress.heartbeat_seconds
             )

@@ -1,7 +1,7 @@
 """Decides the size, the number and the spacing of a transfer's requests. Pure: the caller measures."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from egressgate.limits import (
     CHUNK_SIZE_BYTES,
@@ -137,6 +137,8 @@ class DeliveryPath:
     has_needed_short_ranges: bool = (
         False  # Such an upload was completed, and no large range has passed since.
     )
+    # By the URL of the replica that an upload has left: until when later uploads start at another one.
+    avoidance_end_times: dict[str, float] = field(default_factory=dict)
 
     def record_completion(self) -> None:
         """An outage may explain one upload that only short ranges completed. A second one counts as a 413."""

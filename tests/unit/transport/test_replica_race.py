@@ -261,3 +261,25 @@ def test_refused_file_ends_the_later_files_and_not_the_earlier_ones():
     with pytest.raises(UnavailableError, match="quota"):
         shard.upload_files(64, 64, 64)
     assert [len(each) for each in shard.missing] == [0, 64, 64]
+
+
+class ProxiedShard(Shard):
+    """A proxy hides the progress of each body, and the first replica never answers one."""
+
+    BODY_SIZE_BYTES = 17_000
+
+    async def _transfer_body(self, route, size_bytes):
+        send_time, route.size_bytes = get_loop_seconds(), self.BODY_SIZE_BYTES
+        route.monitor.read_progress = lambda: RequestProgress(send_time, is_acknowledged=None)
+        await asyncio.sleep(3600 if route.url == URLS[0] else 0)
+
+
+def test_small_upload_behind_a_proxy_leaves_a_hung_replica_after_the_time_of_its_bytes():
+    assert ProxiedShard().upload_files(1) < 2
+
+
+def test_next_upload_does_not_start_at_the_replica_that_the_last_one_left():
+    shard = ProxiedShard()
+    shard.upload_files(1)
+    shard.upload_files(1)
+    assert [url for url, _, _ in shard.requests] == [URLS[1]]
