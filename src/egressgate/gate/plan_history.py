@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from egressgate.api.withdrawals import CADENCE_REASON_PREFIX
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.cadence import list_week_days
+from egressgate.ledger.cadence import WeeklyRows, list_week_days
 from egressgate.ledger.commands import Action, ApprovePlan, PeriodLength, SetBudget, StartSuccessor
 from egressgate.ledger.entries import (
     CommandEntry,
@@ -23,7 +23,7 @@ from egressgate.ledger.entries import (
 from egressgate.ledger.log_state import Entry
 from egressgate.ledger.period import compute_period_bounds, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import Plan, Query, decode_plan
+from egressgate.privacy.plan import decode_plan
 
 
 class _Approval(NamedTuple):
@@ -87,9 +87,9 @@ class PlanHistory:
             queries = filter(None, map(plan.queries_by_name.get, names))
             return {query.name: reason if query.cadence == "day" else weekly_reason for query in queries}
         for other_bytes in set(self._iterate_week_plans(window, today)) - {plan_bytes}:
-            weekly_rows = _WeeklyRows(decode_plan(other_bytes))
+            weekly_rows = WeeklyRows(decode_plan(other_bytes))
             for query in filter(None, map(plan.queries_by_name.get, names)):
-                if query.cadence == "day" and weekly_rows.includes_query(plan, query):
+                if weekly_rows.includes_query(plan, query):
                     refusals[query.name] = (
                         f"{CADENCE_REASON_PREFIX}an earlier plan made the rows of window {window} part of "
                         f"the week {week[0]} to {week[-1]}, so they cannot be released as one day"
@@ -128,25 +128,3 @@ class PlanHistory:
     def _read_entry(self, index: int) -> Entry:
         store = self._log.store
         return SiteLedger.decode_entry(store.read_leaf(store.generation, index)[0].entry)
-
-
-class _WeeklyRows:
-    """Which queries of another plan read rows that `plan` releases only by the week."""
-
-    def __init__(self, plan: Plan) -> None:
-        daily = [query for query in plan.queries if query.cadence == "day"]
-        weekly = [query for query in plan.queries if query.cadence == "week"]
-        self._has_daily_query = bool(daily)
-        self._names = {query.name for query in weekly}
-        self._tables = {query.table for query in weekly} - {query.table for query in daily}
-        self._digests = {plan.definition_digests[query.name] for query in weekly} - {
-            plan.definition_digests[query.name] for query in daily
-        }
-
-    def includes_query(self, plan: Plan, query: Query) -> bool:
-        return (
-            not self._has_daily_query
-            or query.name in self._names
-            or query.table in self._tables
-            or plan.definition_digests[query.name] in self._digests
-        )

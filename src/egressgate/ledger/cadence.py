@@ -3,7 +3,7 @@
 import datetime
 from typing import NamedTuple
 
-from egressgate.privacy.plan import Cadence, Plan
+from egressgate.privacy.plan import Cadence, Plan, Query
 
 WEEK_DAY_COUNT = 7
 _FIRST_SUNDAY = 3  # In days since 1970.
@@ -70,3 +70,25 @@ def count_period_runs(period_days: range, runs_per_period: int | None) -> RunCou
         for end in (period_days.stop, period_days.stop - 1)
     )
     return RunCounts(run_count, max(1, min(run_count, sunday_count)))
+
+
+class WeeklyRows:
+    """Which queries of another plan read rows that `plan` releases only by the week."""
+
+    def __init__(self, plan: Plan) -> None:
+        daily = [query for query in plan.queries if query.cadence == "day"]
+        weekly = [query for query in plan.queries if query.cadence == "week"]
+        self._has_daily_query = bool(daily)
+        self._names = {query.name for query in weekly}
+        self._tables = {query.table for query in weekly} - {query.table for query in daily}
+        self._digests = {plan.definition_digests[query.name] for query in weekly} - {
+            plan.definition_digests[query.name] for query in daily
+        }
+
+    def includes_query(self, plan: Plan, query: Query) -> bool:
+        return query.cadence == "day" and (
+            not self._has_daily_query
+            or query.name in self._names
+            or query.table in self._tables
+            or plan.definition_digests[query.name] in self._digests
+        )

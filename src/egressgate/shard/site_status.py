@@ -15,7 +15,7 @@ import msgspec
 
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.cadence import compute_first_window, list_due_names
+from egressgate.ledger.cadence import WeeklyRows, compute_first_window, list_due_names, list_week_days
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import ReleaseEntry
@@ -87,7 +87,10 @@ async def build_window_status(
 
     # 2. The reason for each query that has no release.
     state: vendor.WindowState = "erased" if erased_queries else "delivered"
-    if (missing := list_missing(plan)) or not (arrivals or erased_queries):
+    formerly_weekly = await history.find_formerly_weekly(plan, set(list_missing(plan)) - incomplete_queries)
+    due_queries = [name for name in _list_queries(plan, window) if name not in formerly_weekly]
+    missing = [name for name in list_missing(plan) if name in due_queries]
+    if missing or not (arrivals or erased_queries):
         queries = decode_plan(plan).queries_by_name if plan else {}
         withdrawn = await history.find_withdrawn([queries[name] for name in missing])
         missing = [name for name in missing if name not in withdrawn]
@@ -106,8 +109,8 @@ async def build_window_status(
     ordinals = [max(mirror.ledger.released_queries) for mirror in mirrors if mirror.ledger.released_queries]
     return vendor.WindowStatus(
         state=state,
-        delivered_count=len(arrivals.keys() & _list_queries(plan, window)),
-        query_count=len(_list_queries(plan, window)),
+        delivered_count=len(arrivals.keys() & due_queries),
+        query_count=len(due_queries),
         plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
         next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else msgspec.UNSET,
         rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
@@ -222,6 +225,25 @@ class _SiteHistory:
             policies.append((await self._replay_ledger(each, size)).erasure_policy)
         date = convert_to_date(record.time + MAX_CLOCK_SKEW_SECONDS)
         return combine_erasure_policies(policies).select_windows(date).matches_release(*windows)
+
+    async def find_formerly_weekly(self, encoded_plan: bytes | None, names: set[str]) -> set[str]:
+        """Return those of `names` that the gate refuses, because an earlier plan made their rows weekly."""
+        if encoded_plan is None or not names:
+            return set()
+        # A Sunday's directory can have been written at any time since its Monday began.
+        week = list_week_days(self._window)
+        day_offsets = range(1 - len(week), 2) if self._window == week[-1] else [1]
+        earlier_plans = {
+            (await self.find_policy((), self._start_seconds + offset * SECONDS_PER_DAY)).plan
+            for offset in day_offsets
+        }
+        plan = decode_plan(encoded_plan)
+        return {
+            name
+            for earlier_plan in filter(None, earlier_plans - {encoded_plan})
+            for name in names
+            if WeeklyRows(decode_plan(earlier_plan)).includes_query(plan, plan.get_query(name))
+        }
 
     async def find_withdrawn(self, queries: Sequence[Query]) -> set[str]:
         """Return the names of those `queries` of whose days the owner has withdrawn any."""

@@ -29,9 +29,6 @@ async def test_status_expects_a_weekly_plan_on_sundays_alone(vendor: SimulatedVe
     assert await fetch_states(vendor, range(3, 7)) == ["delivered", "missing", "missing", "paused"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="open bug: only the gate knows the former cadence"
-)
 @simulate_vendor(site_count=1)
 async def test_day_that_ended_under_a_weekly_plan_is_not_missing(vendor: SimulatedVendor) -> None:
     (site,) = vendor.sites
@@ -40,8 +37,10 @@ async def test_day_that_ended_under_a_weekly_plan_is_not_missing(vendor: Simulat
     site.append_night(get_window(4))
     set_day(vendor, 7)
     site.approve_plan(PLAN_TOML)
+    set_day(vendor, 14)
     await vendor.deliver_log(site)
-    assert await fetch_states(vendor, range(6, 7)) != ["missing"]
+    # The gate refuses day 6, and day 11, which is the Sunday of the change's week.
+    assert await fetch_states(vendor, range(6, 13)) == ["delivered", *["missing"] * 4, "delivered", "missing"]
 
 
 @simulate_vendor(site_count=1)
