@@ -14,13 +14,6 @@ from egressgate.audit.bundles import records
 from egressgate.audit.bundles.file_verifier import verify_files
 from egressgate.audit.bundles.writer import build_seal
 from egressgate.audit.checks.erasures import add_statement, verify_statement
-from egressgate.audit.checks.fork_evidence import (
-    EVIDENCE_FORMAT,
-    EVIDENCE_TYPE,
-    ForkEvidence,
-    assess_evidence,
-    verify_evidence,
-)
 from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
 from egressgate.audit.checks.periods import (
     assess_forfeits,
@@ -31,6 +24,13 @@ from egressgate.audit.checks.periods import (
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
+from egressgate.audit.fork_evidence import (
+    EVIDENCE_FORMAT,
+    EVIDENCE_TYPE,
+    ForkEvidence,
+    assess_evidence,
+    verify_evidence,
+)
 from egressgate.audit.reports.builder import build_report, summarize_findings
 from egressgate.audit.reports.release_states import VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, convert_to_datetime

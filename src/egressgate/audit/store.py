@@ -17,8 +17,8 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from egressgate.audit.checks.fork_evidence import ForkEvidence, describe_fork, read_checkpoint
 from egressgate.audit.findings import Finding, LogName
+from egressgate.audit.fork_evidence import ForkEvidence, describe_fork, read_checkpoint
 from egressgate.errors import CorruptStateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.log_state import Leaf

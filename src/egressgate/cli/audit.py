@@ -31,7 +31,6 @@ from egressgate.cli.common import (
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.node.event_loop import run_event_loop
-from egressgate.privacy.payload import convert_to_safetensors
 from egressgate.transport.config import load_config
 
 app = create_app()
@@ -205,6 +204,8 @@ def show_release(
                 if path is not None:
                     options.write_output_file(path, data)
             if tensors_file is not None:
+                from egressgate.privacy.block_encoding import convert_to_safetensors  # It imports NumPy.
+
                 options.write_output_file(tensors_file, convert_to_safetensors(detail.definition, payload))
         fields = msgspec.structs.asdict(detail)
         result |= msgspec.structs.asdict(fields.pop("release")) | fields

@@ -8,8 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.privacy._payload import round_blocks
+from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.encodings import INTEGER_SIZES_BYTES, Encoding
 from egressgate.privacy.payload import convert_to_int64
+from egressgate.privacy.plan import Query
 
 
 def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
@@ -20,3 +22,14 @@ def encode_blocks(grid_values: NDArray[np.int64], encoding: Encoding) -> bytes:
 def decode_blocks(payload: bytes | memoryview, value_count: int, encoding: Encoding) -> NDArray[np.int64]:
     """Return the first `value_count` grid values of a payload in any encoding. The array is read-only."""
     return np.frombuffer(convert_to_int64(payload, value_count, encoding), "<i8")
+
+
+def convert_to_safetensors(query: Query, payload: bytes) -> bytes:
+    """Return the values as float64 tensors, in the query's units. Without `tensors`, one has its name."""
+    from safetensors.numpy import save
+
+    values = decode_blocks(payload, query.size, query.payload_encoding) * get_grid_step(query)
+    tensors = {
+        tensor.name: values[tensor.start : tensor.end].reshape(tensor.shape) for tensor in query.tensor_ranges
+    }
+    return save(tensors or {query.name: values})

@@ -41,14 +41,3 @@ def convert_to_int64(payload: bytes | memoryview, value_count: int, encoding: En
     if encoding == "int64":
         return bytes(payload[: value_count * VALUE_SIZE_BYTES])
     return expand_blocks(payload, value_count, INTEGER_SIZES_BYTES[encoding])
-
-
-def convert_to_safetensors(query: Query, payload: bytes) -> bytes:
-    """Return the values as float64 tensors, in the query's units. Without `tensors`, one has its name."""
-    from safetensors.numpy import save
-
-    from egressgate.privacy.block_encoding import decode_blocks
-
-    values = decode_blocks(payload, query.size, query.payload_encoding) * get_grid_step(query)
-    tensors = {each.name: values[each.start : each.end].reshape(each.shape) for each in query.tensor_ranges}
-    return save(tensors or {query.name: values})

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from egressgate.audit.bundle_verifier import verify_file
-from egressgate.audit.checks.fork_evidence import build_evidence
+from egressgate.audit.fork_evidence import build_evidence
 from egressgate.tlog.merkle import MemoryTree, hash_leaf
 from tests.support.audit_site import TIMEOUT_SECONDS, WITNESS_URLS, FakeSite, LogView, list_checks
 from tests.support.site_log import derive_key

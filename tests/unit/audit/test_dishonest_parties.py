@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from egressgate.audit.bundle_verifier import verify_file
-from egressgate.audit.checks.fork_evidence import ForkEvidence, verify_evidence
+from egressgate.audit.fork_evidence import ForkEvidence, verify_evidence
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import ActivateFormat, Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry

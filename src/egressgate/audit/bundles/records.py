@@ -4,9 +4,9 @@ from typing import Self
 
 import msgspec
 
-from egressgate.audit.checks.fork_evidence import ForkEvidence
 from egressgate.audit.checks.observations import Observations
 from egressgate.audit.findings import Assessment, Coverage, Finding
+from egressgate.audit.fork_evidence import ForkEvidence
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.statement import Statement
 

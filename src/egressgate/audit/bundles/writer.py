@@ -12,11 +12,11 @@ import msgspec
 
 from egressgate.audit.bundles import records
 from egressgate.audit.checks.erasures import list_erasures
-from egressgate.audit.checks.fork_evidence import ForkEvidence
 from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.observations import Observations
 from egressgate.audit.checks.usage import convert_to_item
 from egressgate.audit.findings import LogName
+from egressgate.audit.fork_evidence import ForkEvidence
 from egressgate.audit.reports.release_states import VerifiedRecords, iterate_releases
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.log_state import Leaf

@@ -6,13 +6,13 @@ from typing import Generic, Literal
 
 import msgspec
 
-from egressgate.audit.checks.fork_evidence import (
+from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
+from egressgate.audit.fork_evidence import (
     ForkError,
     build_evidence,
     read_checkpoint,
     verify_log_signatures,
 )
-from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.store import AuditStore, RecordKind, StoreUnavailableError
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.abandoned_branches import find_fork_epoch, has_quorum_cosignatures

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding
+from egressgate.audit.fork_evidence import ForkError
 from egressgate.audit.store import AuditStore, StoreUnavailableError
 from egressgate.errors import (
     CorruptStateError,

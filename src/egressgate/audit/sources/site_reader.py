@@ -7,11 +7,11 @@ from contextlib import suppress
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
-from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
 from egressgate.audit.checks.observations import MirrorSize
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
+from egressgate.audit.fork_evidence import ForkError, read_checkpoint
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.lost_files import probe_lost_files

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from egressgate.api.witness import ADD_CHECKPOINT_PATH, REPORT_LOG, LogQuery, LogReport
-from egressgate.audit.checks.fork_evidence import ForkError, read_checkpoint, verify_log_signatures
 from egressgate.audit.checks.log_copy import LogCopy, LogHistory
 from egressgate.audit.findings import Assessment, Finding, View
+from egressgate.audit.fork_evidence import ForkError, read_checkpoint, verify_log_signatures
 from egressgate.audit.sources.follower import LogFollower
 from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.store import AuditStore
