@@ -18,6 +18,12 @@ from pyarrow import fs
 from tests.support.object_store import SECRET_KEY, confine_clients
 
 AZURE_ACCOUNT_KEY = base64.b64encode(SECRET_KEY.encode()).decode()
+MINIO_ENVIRONMENT = {
+    "MINIO_ROOT_USER": "dummy",
+    "MINIO_ROOT_PASSWORD": SECRET_KEY,
+    "MINIO_BROWSER": "off",
+    "MINIO_UPDATE": "off",
+}
 _START_TIMEOUT_SECONDS = 120
 
 
@@ -26,15 +32,18 @@ class StoreServer(NamedTuple):
     filesystem: fs.FileSystem  # pyarrow's client, which shares no code with the product's.
 
 
+def format_minio_url(path: str, address: str) -> str:
+    """Return the URL of `path`, which is BUCKET/KEY, on the MinIO at `address`, which is HOST:PORT."""
+    return f"s3://dummy:{SECRET_KEY}@{path}?endpoint_override={address}&scheme=http&region=us-east-1"
+
+
 @contextlib.contextmanager
-def run_minio(directory: Path) -> Iterator[StoreServer]:
-    port = _find_free_port()
-    settings = {"ROOT_USER": "dummy", "ROOT_PASSWORD": SECRET_KEY, "BROWSER": "off", "UPDATE": "off"}
-    environment = {f"MINIO_{name}": value for name, value in settings.items()}
-    with _run_server(f"minio server data --quiet --address 127.0.0.1:{port}", port, directory, environment):
-        template = (
-            f"s3://dummy:{SECRET_KEY}@{{}}?endpoint_override=127.0.0.1:{port}&scheme=http&region=us-east-1"
-        )
+def run_minio(directory: Path, port: int | None = None) -> Iterator[StoreServer]:
+    """To restart a server with its objects, pass the same `directory` and `port`."""
+    port = port or _find_free_port()
+    command = f"minio server data --quiet --address 127.0.0.1:{port}"
+    with _run_server(command, port, directory, MINIO_ENVIRONMENT):
+        template = format_minio_url("{}", f"127.0.0.1:{port}")
         yield StoreServer(
             template, fs.FileSystem.from_uri(template.format("a") + "&allow_bucket_creation=1")[0]
         )
