@@ -36,6 +36,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Models | Earlier versions' states are never deleted: 1.1 GB for each version and replica, at 42 million values under Adam. `model publish` peaks at 2,780 MiB there. A merge may saturate weights that overflow their type |
 | Merges | One stale wide release can make a first merge without `model init` choose float32. After an erasure in mid-merge, the message says that the gate refills the file |
 | Old programs | `/v1/mirrored-logs` has no caller but tests |
+| Revocations | `roster revoke-certificate` takes 1 s longer than in 0.5.0. That is its wait for the lifetime of a replica's last roster check, without which a cut-off replica could still admit the certificate |
 
 ## What payload files still lack
 

@@ -29,3 +29,4 @@ Each import gave the totals of the generated rows, bit for bit.
 - `inet::text` appends `/32`, which changed a label.
 - The file of Delta's parallel scan gave other totals in the four sums of a float column. Its row count and DuckDB's sum of row hashes were those of the generated rows.
   The probable cause is the order in which a unit's floats are added. The size of the difference was not measured. The benchmark checks only the row count of the peer's file.
+- The check of letter case read one footer at a time. With 300 files and 30 ms for each request, it took an import from about 23 s to 41.7 s. With concurrent reads it takes 22.8 s, in one run each. The scan itself still reads one file at a time, which fixes the order of rows.

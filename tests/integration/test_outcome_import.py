@@ -14,6 +14,7 @@ import sys
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from unittest import mock
@@ -900,6 +901,21 @@ def test_delta_files_are_found_at_any_path(tmp_path, is_local, is_clone, import_
         pq.write_table(build_rows([1]).rename_columns(["Unit", "day"]), *directory.rglob("*.parquet"))
         with pytest.raises(InputError, match="spells the column"):
             import_day(source)
+
+
+def test_delta_footers_in_a_store_are_requested_concurrently(tmp_path, import_day):
+    def wait_for_other_file(request):
+        if request.path.endswith(".parquet") and request.path not in requested_paths:
+            requested_paths.add(request.path)
+            with suppress(threading.BrokenBarrierError):
+                barrier.wait()
+
+    requested_paths, barrier = set(), threading.Barrier(2, timeout=10)
+    for unit in (1, 2):
+        DeltaFixture(tmp_path / "bucket").append_rows(build_rows([unit]))
+    with serve_object_store(tmp_path, wait_for_other_file) as url:
+        assert import_day(extras.create_delta_source(url.format("bucket/delta"))).row_count == 2
+    assert len(requested_paths) == 2 and not barrier.broken
 
 
 def test_text_suffix_without_a_time_zone_is_accepted(delta, import_day):

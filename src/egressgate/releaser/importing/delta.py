@@ -21,6 +21,7 @@ from egressgate.releaser.importing.source import (
     choose_batch_row_count,
 )
 from egressgate.releaser.importing.store_options import hide_overridden_variables, open_store_options
+from egressgate.releaser.sources.concurrency import map_requests
 
 _PHYSICAL_NAME_KEY, _FIELD_ID_KEY = b"delta.columnMapping.physicalName", b"PARQUET:field_id"
 
@@ -67,9 +68,12 @@ def _check_letter_case(
     is_mapped = table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none"
     stored_columns = set(columns) - set(table.metadata().partition_columns)
     fields = [field for field in pa.schema(table.schema().to_arrow()) if field.name in stored_columns]
-    for path in _list_file_paths(table, predicate):
+
+    def check_file(path: str) -> None:
         with files.open_input_file(path) as file:
             _compare_names(fields, list(pq.read_schema(file)), is_mapped)
+
+    map_requests(check_file, list(_list_file_paths(table, predicate)), table.table_uri.startswith("file:"))
 
 
 def _list_file_paths(table: DeltaTable, predicate: str) -> Iterator[str]:
