@@ -5,7 +5,7 @@ import os
 import re
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -20,6 +20,7 @@ from egressgate.transport.redaction import URL_PREFIX
 ConfigType = TypeVar("ConfigType", bound=msgspec.Struct)
 
 GROUP_SIZES = (3, 5)
+DEFAULT_EXCLUSION_TIMEOUT_SECONDS = 300.0  # Longer than a reboot, which then changes no membership.
 
 _TOML_TIME_TYPES = (datetime.datetime, datetime.date, datetime.time)
 
@@ -94,6 +95,10 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     peer_names: list[str]
     # The lowest certificate serial of each member, from `node move --disk-destroyed`. A roster can raise it.
     peer_serials: list[int] | None = None
+    # The silence after which this member's group excludes another member.
+    exclusion_timeout_seconds: Annotated[float, msgspec.Meta(ge=1, le=1e9)] = (
+        DEFAULT_EXCLUSION_TIMEOUT_SECONDS
+    )
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -159,6 +164,8 @@ def write_config(path: Path, config: msgspec.Struct, *, is_secret: bool = True) 
     if isinstance(config, NodeConfig) and not config.runtime_directory.resolve().is_relative_to(directory):
         # It belongs to the machine, and does not move with the node's directory.
         table["runtime_directory"] = str(config.runtime_directory.absolute())
+    if table.get("exclusion_timeout_seconds") == DEFAULT_EXCLUSION_TIMEOUT_SECONDS:
+        del table["exclusion_timeout_seconds"]  # A replica of 0.6.0 refuses the key.
     write_file(path, tomli_w.dumps(table).encode(), is_secret=is_secret)
 
 
