@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from egressgate.node.revocations import Revocations
-from egressgate.storage.interfaces import Disk
+from egressgate.storage.interfaces import Disk, ObjectClient
 from egressgate.transport.interfaces import (
     HttpClient,
     Request,
@@ -42,6 +42,7 @@ class Environment:
     get_revocations: Callable[[], Revocations] = Revocations
     # The DER certificates of the authorities that new connections of `http` trust.
     list_outbound_authorities: Callable[[], list[bytes]] = list
+    object_client: ObjectClient | None = None  # For a shard's `payload_uri`.
 
 
 class Service(Protocol):

@@ -10,7 +10,7 @@ from typing import Protocol
 
 import msgspec
 
-from egressgate.storage.interfaces import Directory
+from egressgate.storage.interfaces import Directory, ObjectClient
 from egressgate.transport.interfaces import BulkHandler, PeerIdentity, Request, Response, Worker
 from egressgate.transport.router import RouteRule
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
@@ -40,6 +40,7 @@ class WorkerEnvironment:
     send_to_state: Callable[[Request], Awaitable[Response]]
     peers: WorkerNetwork
     run_in_worker: Worker
+    object_client: ObjectClient | None = None  # As `Environment.object_client`.
 
     async def call_state(
         self,

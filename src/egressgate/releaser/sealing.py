@@ -158,7 +158,7 @@ def _select_named_files(lookup: Lookup, files: Iterable[Location]) -> FileListin
 
 def _find_relative_path(lookup: Lookup, text: str) -> str:
     if is_url(text):
-        from egressgate.releaser.sources.store_urls import parse_url  # Only a URL pays for the import.
+        from egressgate.transport.store_urls import parse_url  # Only a URL pays for the import.
 
         paths = [unquote(urlsplit(text).path) if lookup.store.is_local else parse_url(text)[1]]
         text = redact_url(text)

@@ -21,5 +21,6 @@ class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     site_quota_mib: Annotated[int, msgspec.Meta(ge=1)] | None = None  # Default: `DEFAULT_SITE_QUOTA_MIB`.
     # Days after its window until a payload that a version has used or excluded expires. Default: never.
     payload_retention_days: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    payload_uri: str | None = None  # The object store for its payload files. Default: the replica's disk.
     # Of its ingest workers. Default: `choose_worker_count`.
     worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_WORKER_COUNT)] | None = None

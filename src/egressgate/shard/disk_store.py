@@ -11,7 +11,8 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import PARTIAL_SUFFIX, PayloadStore, WriteFailure
-from egressgate.shard.payload_stores import WriteGrant
+from egressgate.shard.object_keys import ObjectPart
+from egressgate.shard.payload_stores import ReadGrant, WriteGrant
 from egressgate.storage.interfaces import Directory
 
 
@@ -30,9 +31,13 @@ class DiskRangeStore:
         name, is_whole = grant.file.name + PARTIAL_SUFFIX, len(data) == grant.file.size_bytes
         await directory.write_existing_range(name, start * CHUNK_SIZE_BYTES, data, is_whole)
 
-    async def read_range(self, key: str, file: PayloadFile, chunks: range) -> bytes:
-        directory, offsets = self._open_directory(compute_directory_name(key)), file.locate_chunks(chunks)
-        return await directory.read_range(file.name, offsets.start, offsets.stop - offsets.start)
+    async def delete_part(self, grant: WriteGrant, part: ObjectPart) -> None:
+        """Do nothing: a write creates no file."""
+
+    async def read_range(self, grant: ReadGrant, chunks: range) -> bytes:
+        directory = self._open_directory(compute_directory_name(grant.key))
+        offsets = grant.file.locate_chunks(chunks)
+        return await directory.read_range(grant.file.name, offsets.start, offsets.stop - offsets.start)
 
 
 class DiskUploadRegistry(PayloadStore):

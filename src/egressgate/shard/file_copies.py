@@ -12,12 +12,14 @@ from egressgate.node.peer_files import PeerFiles
 from egressgate.node.waiting import ChangeSignal, Spawn
 from egressgate.shard.copy_jobs import CopyJobs
 from egressgate.shard.file_writes import FileWrites
+from egressgate.shard.object_exchange import ObjectExchanger
 from egressgate.shard.payload_stores import Position
 from egressgate.shard.peer_messages import WORKERS_FEATURE, ForwardsReply, ForwardsRequest
 from egressgate.shard.peers import Peer
 from egressgate.shard.pending_forwards import PendingForwards
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.quota import SiteQuota
+from egressgate.shard.segments import LoggedFile
 from egressgate.shard.timing import COPY_WAIT_SECONDS
 
 MAX_CONCURRENT_FILE_COUNT = 16
@@ -50,6 +52,10 @@ class FileCopier:
         self.refused_count = 0  # Of those, the ones that ended at a file for which this replica has no space.
         self.writes = FileWrites(quorum.store, quorum.log, self.record_arrival)
         self.jobs = CopyJobs(self.writes)
+        marker = quorum.store.files.stores.marker
+        self.objects = (
+            ObjectExchanger(quorum, marker, self.writes, self.record_arrival, spawn) if marker else None
+        )
         self._quorum = quorum
         self._store = quorum.store
         self._quota = quota
@@ -170,6 +176,11 @@ class FileCopier:
         # A gate asks until it has its receipt, so the latest request is of a receipt that still waits.
         async with self._slots.acquire_slot(lambda: self._request_times.get(key, 0.0)):
             if not self.writes.is_file_awaited(key, position, file):
+                return
+            if self.objects and not await self.objects.exchange_with_peer(
+                peer, LoggedFile(key, *position, file)
+            ):
+                self.record_arrival(key, position)
                 return
             self._require_space(key, position)
             self._quota.reserve_copy(key, position)

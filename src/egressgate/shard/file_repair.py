@@ -20,6 +20,7 @@ from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS, URGENT_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
 from egressgate.shard.timing import COPY_WAIT_SECONDS
+from egressgate.storage.interfaces import ObjectStoreError
 
 SCRUB_BYTES_PER_SECOND = 4e6
 
@@ -163,7 +164,7 @@ class ShardFileRepairer:
         for logged in logged_files:
             self._quorum.log.require_loaded()
             has_space = self._quota.has_copy_space(key, (logged.generation, logged.leaf_index))
-            if not (has_space and self._files.has_space(logged.file)):
+            if not (has_space and (self._files.has_object_store or self._files.has_space(logged.file))):
                 is_complete = False
             elif not await self._search_peers(logged):
                 raise UnavailableError(f"the search for payload {logged.file.sha256} has not ended")
@@ -237,7 +238,10 @@ class ShardFileRepairer:
 
     def _has_search_space(self, logged: LoggedFile) -> bool:
         position = (logged.generation, logged.leaf_index)
-        return self._files.is_reserved(logged.key, position) or self._files.has_space(logged.file)
+        files = self._files
+        return (
+            files.has_object_store or files.is_reserved(logged.key, position) or files.has_space(logged.file)
+        )
 
     async def _search_peers(self, logged: LoggedFile, holder: Peer | None = None) -> bool:
         """Collect chunks from all peers, also from partial files. The search may outlast the call.
@@ -250,6 +254,23 @@ class ShardFileRepairer:
         await asyncio.wait([search], timeout=COPY_WAIT_SECONDS)
         return search.done() and search.result()
 
+    async def _search_objects(self, logged: LoggedFile, member_ids: list[int]) -> tuple[list[int], bool]:
+        """Return the members that may have other chunks, and False if an object store has not answered."""
+        if (objects := self._copier.objects) is None or (label := objects.find_leaf_label(logged)) is None:
+            return member_ids, True
+        exhausted_ids, registry = (
+            await objects.exchange_with_peers(logged),
+            self._files.open_objects(logged.key),
+        )
+        source_ids = [member_id for member_id in member_ids if member_id not in exhausted_ids]
+        try:
+            with convert_disk_error():
+                if not registry.has_file(logged.file):
+                    await registry.adopt_objects(logged.file, label)
+        except ObjectStoreError:
+            return source_ids, False
+        return source_ids, True
+
     async def _run_search(self, logged: LoggedFile, holder: Peer | None) -> None:
         store, is_final = self._files.open_store(logged.key), False
         # The wait for a silent peer would delay every other copy of the file.
@@ -261,10 +282,12 @@ class ShardFileRepairer:
                 raise UnavailableError(f"the disk has no space for payload {logged.file.sha256}")
             if holder is not None:
                 await self._copier.copy_in_workers(holder, logged.key, position, logged.file, is_staged=True)
-            is_stored = False
+            is_stored, (source_ids, is_listed) = False, await self._search_objects(logged, member_ids)
             with contextlib.suppress(UnreadableFileError):
-                is_stored = await self._peer_files.fetch_file(store, logged.file, member_ids)
-            is_final = is_stored or len(member_ids) == len(peers)
+                is_stored = store.has_file(logged.file) or (
+                    bool(source_ids) and await self._peer_files.fetch_file(store, logged.file, source_ids)
+                )
+            is_final = is_stored or (is_listed and len(member_ids) == len(peers))
             self._quorum.log.require_loaded()
             if is_final and not self._quorum.store.get_snapshot(logged.key).is_file_needed(*position):
                 store.end_transfer(logged.file.name)  # The chunks of a peer's partial file are useless.

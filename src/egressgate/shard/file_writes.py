@@ -34,6 +34,9 @@ class FileWrites:
             asyncio.get_running_loop().time() < self._write_times.get(key, -math.inf) + RANGE_TIMEOUT_SECONDS
         )
 
+    def record_write(self, key: str) -> None:
+        self._write_times[key] = asyncio.get_running_loop().time()
+
     def is_file_awaited(self, key: str, position: Position, file: PayloadFile) -> bool:
         """Return whether the leaf at `position` names `file`, is not erased or lost, and lacks a file."""
         self._log.require_loaded()
@@ -47,7 +50,7 @@ class FileWrites:
         if upload_id is None:
             self._record_arrival(key, position)
             return None
-        self._write_times[key] = asyncio.get_running_loop().time()
+        self.record_write(key)
         return WriteGrant(key, position, file, upload_id)
 
     async def list_missing_chunks(self, key: str, position: Position, file: PayloadFile) -> list[int]:
@@ -75,7 +78,7 @@ class FileWrites:
             missing = await self._open_registry(grant.key).accept_chunks(
                 grant.file, grant.upload_id, range(written.start, written.end)
             )
-        self._write_times[grant.key] = asyncio.get_running_loop().time()
+        self.record_write(grant.key)
         if missing == []:
             self._record_arrival(grant.key, grant.position)
         return missing

@@ -5,6 +5,7 @@ It serves gates' uploads, its peers' workers and the operator's reads. It has no
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 from collections.abc import Mapping
 
@@ -21,7 +22,9 @@ from egressgate.shard import worker_calls as calls
 from egressgate.shard.disk_store import DiskRangeStore
 from egressgate.shard.file_forwarding import ChunkForwarder, ForwardedChunks
 from egressgate.shard.grant_cache import GRANT_ENDED_DETAIL, MAX_ATTEMPT_COUNT, GrantCache
-from egressgate.shard.payload_stores import RangeStore
+from egressgate.shard.object_client import BucketClient
+from egressgate.shard.object_ranges import ObjectRangeStore
+from egressgate.shard.payload_stores import RangeStore, ReadGrant
 from egressgate.shard.timing import COPY_WAIT_SECONDS, RANGE_TIMEOUT_SECONDS
 from egressgate.shard.worker_ranges import (
     read_verified_range,
@@ -36,6 +39,7 @@ from egressgate.transport.rpc import Call, Endpoint, Reply
 class IngestSettings(msgspec.Struct, frozen=True):
     shard: str
     member_count: int
+    payload_uri: str | None = None  # It replaces `WorkerEnvironment.object_client`.
 
 
 class CompleteRangeRequest(msgspec.Struct, frozen=True, array_like=True, tag="complete-range/1"):
@@ -57,8 +61,14 @@ class IngestWorker:
     paths = frozenset([DELIVER_CHUNKS.path, READ_SITE_CHUNKS.path])
 
     def __init__(self, settings: IngestSettings, environment: WorkerEnvironment) -> None:
+        if settings.payload_uri is not None:
+            environment = dataclasses.replace(
+                environment, object_client=BucketClient(settings.payload_uri, settings.shard)
+            )
         self._environment = environment
         self._store: RangeStore = DiskRangeStore(environment.open_directory)
+        if environment.object_client is not None:
+            self._store = ObjectRangeStore(environment.object_client, self._store, environment.random)
         self._forwarder = ChunkForwarder(environment, settings.member_count)
         self._uploads = UploadHandler(settings.shard, environment, self._store, self._forwarder)
         self._forward_grants = GrantCache[calls.ForwardDecision]()
@@ -96,7 +106,7 @@ class IngestWorker:
     async def serve_member(self, request: WorkerRequest) -> bytes:
         if isinstance(request, CompleteRangeRequest):
             return await read_verified_range(
-                self._store, request.key, request.file, range(request.start, request.end)
+                self._store, ReadGrant(request.key, request.file), range(request.start, request.end)
             )
         await self._store_forward(request)
         return b""
@@ -133,11 +143,9 @@ class IngestWorker:
             relayed = replace(call.request, peer=request.peer, send_heartbeat=request.send_heartbeat)
             return call.decode_reply(await self._environment.send_to_state(relayed))
 
-        if (file := (await call_as_client(calls.AUTHORIZE_READ)).file) is None:
+        if (grant := (await call_as_client(calls.AUTHORIZE_READ)).grant) is None:
             return SiteChunks(data=b"")
-        if data := await read_verified_range(
-            self._store, message.origin, file, range(message.start, message.end)
-        ):
+        if data := await read_verified_range(self._store, grant, range(message.start, message.end)):
             return SiteChunks(data=data)
         return await call_as_client(calls.RECOVER_CHUNKS)
 

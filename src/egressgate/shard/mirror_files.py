@@ -14,14 +14,17 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
+from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import UnreadableFileError, WriteFailure, fits_free_space
 from egressgate.shard.disk_store import DiskUploadRegistry, compute_directory_name
 from egressgate.shard.erasure_index import ErasureIndex
-from egressgate.shard.payload_stores import Position
-from egressgate.shard.segments import Mirror
+from egressgate.shard.object_registry import ObjectRegistry, list_intact_parts
+from egressgate.shard.payload_stores import Position, ReadGrant
+from egressgate.shard.segments import LoggedFile, Mirror
 from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.store_marker import StoreMarker
 from egressgate.storage.tables import ScheduleRebuild, Table
 
 _PAGE_ROW_COUNT = 256
@@ -42,7 +45,15 @@ class PayloadStores:
     """By directory name. It needs no derived state, which lacks sites in a replay or after damage."""
 
     def __init__(self, environment: Environment, write_failure: WriteFailure) -> None:
-        self.open_store = functools.cache(lambda name: DiskUploadRegistry(environment, name, write_failure))
+        client = environment.object_client
+        self.marker = None if client is None else StoreMarker(environment, client)
+
+        def create_store(name: str) -> DiskUploadRegistry:
+            if client is None or self.marker is None:
+                return DiskUploadRegistry(environment, name, write_failure)
+            return ObjectRegistry(environment, name, write_failure, client, self.marker)
+
+        self.open_store = functools.cache(create_store)
 
     def get(self, directory_name: str) -> DiskUploadRegistry | None:
         return self.open_store(directory_name) if _DIRECTORY_PATTERN.fullmatch(directory_name) else None
@@ -60,6 +71,8 @@ class MirrorFiles:
         self._schedule_rebuild = schedule_rebuild
         self.write_failure = WriteFailure()
         self.stores = PayloadStores(environment, self.write_failure)
+        self.has_object_store = environment.object_client is not None
+        self.unmoved_files: dict[LoggedFile, None] = {}  # With an object store: those on the disk.
         self._stores_by_key: dict[str, DiskUploadRegistry] = {}
         self.keys: dict[str, None] = {}  # Those that have files.
         # By key: the leaves that lack a needed file. No value is empty.
@@ -83,8 +96,33 @@ class MirrorFiles:
         if key not in self._stores_by_key:
             store = self.stores.open_store(compute_directory_name(key))
             store.on_damage = functools.partial(self._handle_damage, key)
+            if isinstance(store, ObjectRegistry):
+                store.on_loss = functools.partial(self.schedule_check, key)
             self._stores_by_key[key] = store
         return self._stores_by_key[key]
+
+    def open_objects(self, key: str) -> ObjectRegistry:
+        if not isinstance(store := self.open_store(key), ObjectRegistry):
+            raise UnavailableError("this replica has no payload_uri")
+        return store
+
+    async def grant_read(self, key: str, file: PayloadFile) -> ReadGrant:
+        store = self.open_store(key)
+        if isinstance(store, ObjectRegistry) and store.has_manifest(file.name):
+            return ReadGrant(key, file, list_intact_parts(await store.read_versions(file.name)))
+        return ReadGrant(key, file)
+
+    def find_row(self, key: str, position: Position) -> FileRow | None:
+        if (row := self.find_missing_row(key, position)) is not None:
+            return row
+        for mirror in self._get_snapshot(key).mirrors:
+            if mirror.generation == position[0] and position[1] < mirror.ledger.size:
+                rows = self.table.list_values_after(mirror.log_id, position[1] - 1, 1)
+                return next((row for row in rows if row.leaf_index == position[1]), None)
+        return None
+
+    def is_leaf_erased(self, key: str, position: Position) -> bool:
+        return (row := self.find_row(key, position)) is not None and self._is_erased(key, position[0], row)
 
     async def recheck_unreadable_files(self) -> None:
         for key, store in list(self._stores_by_key.items()):
@@ -128,6 +166,7 @@ class MirrorFiles:
         row = self._missing.get(key, {}).get(position := (generation, leaf_index))
         if row is not None and all(map(self.open_store(key).has_file, row.files)):
             del self._missing[key][position]
+            self._schedule_moves(key, generation, row)
             if not self._missing[key]:
                 del self._missing[key]
             self._release_reservations(key)
@@ -262,14 +301,18 @@ class MirrorFiles:
 
         This replica must be verified for `key`, and must have replaced that branch.
         """
-        store, retained_names = self.open_store(key), set[str]()
-        erased_names = set(store.list_names())
+        store, (erased_names, retained_names) = self.open_store(key), self.partition_names(key)
+        store.erased_names = erased_names.union(store.list_names()) - retained_names
+        await store.delete_erased_files()
+
+    def partition_names(self, key: str) -> tuple[set[str], set[str]]:
+        """Return the names of the files of the erased leaves, and those of the other leaves."""
+        erased_names, retained_names = set[str](), set[str]()
         for mirror in self._get_snapshot(key).mirrors:
             for row in self.iterate_rows(mirror):
                 names = erased_names if self._is_erased(key, mirror.generation, row) else retained_names
                 names.update(file.name for file in row.files)
-        store.erased_names = erased_names - retained_names
-        await store.delete_erased_files()
+        return erased_names, retained_names
 
     def iterate_rows(self, mirror: Mirror) -> Iterator[FileRow]:
         remaining_count, leaf_index = mirror.file_leaf_count, -1
@@ -302,12 +345,18 @@ class MirrorFiles:
         if self._is_erased(key, generation, row):
             return
         self.open_store(key).erased_names.difference_update(file.name for file in row.files)
+        self._schedule_moves(key, generation, row)
         if not all(map(self.open_store(key).has_file, row.files)):
             if not self._get_snapshot(key).is_file_needed(generation, row.leaf_index):
                 self._unneeded_files.setdefault(key, set()).update(row.files)
                 return
             self._missing.setdefault(key, {})[generation, row.leaf_index] = row
         self._charged_bytes[key] = self._charged_bytes.get(key, 0) + row.size_bytes
+
+    def _schedule_moves(self, key: str, generation: int, row: FileRow) -> None:
+        if self.has_object_store:
+            for file in filter(self.open_objects(key).has_disk_file, row.files):
+                self.unmoved_files[LoggedFile(key, generation, row.leaf_index, file)] = None
 
     def _is_erased(self, key: str, generation: int, row: FileRow) -> bool:
         erased = self._erasures.get_selection(key, generation)

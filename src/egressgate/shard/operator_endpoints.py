@@ -41,7 +41,7 @@ from egressgate.shard.snapshot import (
     Snapshot,
 )
 from egressgate.shard.store import MAX_CONFLICT_COUNT
-from egressgate.shard.worker_calls import AUTHORIZE_READ, RECOVER_CHUNKS, ReadGrant
+from egressgate.shard.worker_calls import AUTHORIZE_READ, RECOVER_CHUNKS, ReadDecision
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
@@ -164,9 +164,11 @@ class OperatorEndpoints:
             logs.append(log)
         return logs
 
-    async def _authorize_read(self, request: vendor.SiteChunksRequest, _: Request) -> ReadGrant:
+    async def _authorize_read(self, request: vendor.SiteChunksRequest, _: Request) -> ReadDecision:
         logged = await self._confirm_file(request)
-        return ReadGrant(logged.file if logged and not logged.is_erased else None)
+        if logged is None or logged.is_erased:
+            return ReadDecision(None)
+        return ReadDecision(await self._store.files.grant_read(logged.key, logged.file))
 
     async def _recover_chunks(self, request: vendor.SiteChunksRequest, _: Request) -> vendor.SiteChunks:
         if (logged := await self._confirm_file(request)) is None:

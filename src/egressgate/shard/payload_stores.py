@@ -1,4 +1,6 @@
-"""The interface of the store that holds a shard's payload files. `disk_store.py` implements it.
+"""The interface of the store that holds a shard's payload files.
+
+`disk_store.py` implements it on a replica's disk, and the modules `object_*.py` in an object store.
 
 It has two halves, which may run on different machines. Workers move bytes through a `RangeStore`. The state
 process decides, through each log's `UploadRegistry`, which of those bytes count. A worker may be paused
@@ -15,8 +17,22 @@ from typing import Protocol
 import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.shard.object_keys import ObjectPart
 
 Position = tuple[int, int]  # The generation and the index of a leaf.
+
+
+class ObjectTarget(msgspec.Struct, frozen=True, array_like=True):
+    marker_key: str  # An object that only the right store has.
+    leaf_label: str
+
+
+class ReadGrant(msgspec.Struct, frozen=True, array_like=True):
+    """Tells a worker where `file` is. Without `objects`, that is the disk of the granting replica."""
+
+    key: str
+    file: PayloadFile
+    objects: list[ObjectPart] | None = None  # The accepted ones. They may overlap.
 
 
 class WriteGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -26,15 +42,19 @@ class WriteGrant(msgspec.Struct, frozen=True, array_like=True):
     position: Position
     file: PayloadFile
     upload_id: int
+    objects: ObjectTarget | None = None  # With it, every replica that shares the store accepts the write.
 
 
 class RangeStore(Protocol):
-    """A worker's half. It verifies nothing, and both methods raise `OSError` if the store fails."""
+    """A worker's half. It verifies nothing, and raises `OSError` or `ObjectStoreError` on a failure."""
 
-    async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> None:
+    async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> ObjectPart | None:
         """Write the chunks from index `start`, or raise `FileNotFoundError` if the upload has ended."""
 
-    async def read_range(self, key: str, file: PayloadFile, chunks: range) -> bytes:
+    async def delete_part(self, grant: WriteGrant, part: ObjectPart) -> None:
+        """Delete a result of `write_range` that the state process has refused. It raises nothing."""
+
+    async def read_range(self, grant: ReadGrant, chunks: range) -> bytes:
         """Return `chunks` of a complete file, and fewer bytes if the store has no such file."""
 
 

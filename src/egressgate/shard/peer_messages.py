@@ -4,6 +4,7 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.erasure_rule import ErasedPayloads
+from egressgate.shard.object_keys import ObjectPart
 from egressgate.shard.segments import Segment
 from egressgate.shard.snapshot import Heads, SnapshotHead
 
@@ -142,6 +143,22 @@ class AbsentFiles(_Message, frozen=True, tag=31):
     ranges: dict[str, dict[int, list[tuple[int, int]]]]
 
 
+class PartsOffer(_Message, frozen=True, tag=40):
+    """What the sender knows of one file's objects. The reply follows the sync of a complete list."""
+
+    marker_key: str  # The sender's. A receiver whose store lacks it ignores the parts.
+    key: str
+    position: tuple[int, int]
+    file_name: str
+    chunk_count: int
+    versions: list[tuple[ObjectPart, int]]
+
+
+class PartsAnswer(_Message, frozen=True, tag=41):
+    versions: list[tuple[ObjectPart, int]]  # Those that the offer lacks.
+    may_have_chunks: bool  # Whether the receiver's disk, or another store, may have chunks of the file.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -152,9 +169,10 @@ REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 
 TRANSFER_FEATURE = "transfer/2"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
 WORKERS_FEATURE = "ingest-workers/1"  # `ForwardsRequest` and `CompleteRangeRequest`.
+OBJECTS_FEATURE = "object-parts/1"  # `PartsOffer`.
 # Every supported release has these, but a replica of 0.6.0 still requires its peers to report them.
 _BASE_FEATURES = ("rosters", "proposal-revision", "payload-files", "erasure", "targeted-proposals")
-OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE, WORKERS_FEATURE))
+OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE, WORKERS_FEATURE, OBJECTS_FEATURE))
 
 PeerRequest = (
     Offer
@@ -166,6 +184,7 @@ PeerRequest = (
     | CopyRequest
     | RemovalRequest
     | TransferPageRequest
+    | PartsOffer
 )
 PeerReply = (
     Answer
@@ -181,5 +200,6 @@ PeerReply = (
     | TransferPage
     | LossTime
     | AbsentFiles
+    | PartsAnswer
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

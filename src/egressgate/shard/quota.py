@@ -71,7 +71,8 @@ class SiteQuota:
                 logger.warning("refusing the payload files of %s: %s", key, reason)
             raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
         self._file_refusals.pop(key, None)
-        self._quorum.store.files.add_reservation(key, position)
+        if not (files := self._quorum.store.files).has_object_store:
+            files.add_reservation(key, position)
 
     def reserve_copy(self, key: str, position: Position) -> None:
         """Like `reserve_upload`, for the files that a peer has accepted."""
@@ -82,6 +83,10 @@ class SiteQuota:
             self._quorum.store.files.add_reservation(key, position)
 
     def has_copy_space(self, key: str, position: Position) -> bool:
+        if (
+            self._quorum.store.files.has_object_store
+        ):  # A file that must pass the disk is checked at its write.
+            return True
         size_bytes = self._count_unreserved_bytes(key, position)
         free_bytes = self._disk.get_free_bytes() - size_bytes
         return not size_bytes or self._has_margin(key, position, free_bytes, MAX_COPIED_TO_FREE_RATIO)
@@ -96,7 +101,9 @@ class SiteQuota:
                 f"the payload file of entry {position[1]} would take the site past its "
                 f"{self._quota_mib:,} MiB; the vendor must raise site_quota_mib"
             )
-        files, free_bytes = self._quorum.store.files, self._estimate_free_bytes() - size_bytes
+        if (files := self._quorum.store.files).has_object_store:
+            return None
+        free_bytes = self._estimate_free_bytes() - size_bytes
         if not self._has_margin(key, position, free_bytes, MAX_STORED_TO_FREE_RATIO):
             return _describe_full_disk(site_bytes)
         total_bytes = self._quorum.log.size_bytes + files.sum_charged_bytes()

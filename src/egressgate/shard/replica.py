@@ -23,6 +23,8 @@ from egressgate.shard.loss_record import LossRecord
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.model_files import ModelFileStager
+from egressgate.shard.object_mover import ObjectMover
+from egressgate.shard.object_remover import ObjectRemover
 from egressgate.shard.payload_remover import PayloadRemover
 from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
@@ -41,6 +43,8 @@ from egressgate.shard.peer_messages import (
     MissingFiles,
     MissingFilesRequest,
     Offer,
+    PartsAnswer,
+    PartsOffer,
     PeerReply,
     PeerRequest,
     RemovalReport,
@@ -62,6 +66,7 @@ from egressgate.shard.repair import (
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.stop_check import check_stop
 from egressgate.shard.store import Replay, ShardStore
+from egressgate.shard.store_marker import check_store_setting
 from egressgate.shard.verification import Verification
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.interfaces import PeerNetwork
@@ -147,8 +152,14 @@ class ShardReplica:
             self._has_peer_records,
             self._quorum.confirm_state,
         )
+        self._object_remover = self._object_mover = None
+        client, marker = environment.object_client, self.store.files.stores.marker
+        if client and marker and (objects := self.file_copier.objects):
+            self._object_remover = remover = ObjectRemover(self._quorum, client, marker)
+            self._object_mover = ObjectMover(self._quorum, client, marker, objects, remover.write_lock)
 
     async def run(self) -> None:
+        check_store_setting(self.environment)
         await migrate_raft_storage(self.environment.disk)
         self.loss_record.load_time()
         self.verification = self._create_verification(is_complete=await self.log.open_log())
@@ -158,6 +169,9 @@ class ShardReplica:
             tasks.create_task(self.log.run_tasks())
             tasks.create_task(self.store.files.write_failure.wait_for_failure())
             tasks.create_task(self.remover.remove_forever())
+            if self._object_remover and self._object_mover:
+                tasks.create_task(self._object_remover.remove_forever())
+                tasks.create_task(self._object_mover.move_forever())
             tasks.create_task(self.model_file_stager.delete_orphans_forever(self.confirm_state))
             tasks.create_task(self.file_repairer.scrub_forever(self.environment.random))
             tasks.create_task(self.file_repairer.search_on_request_forever())
@@ -209,7 +223,10 @@ class ShardReplica:
         return reports
 
     def _build_removal_report(self, key: str) -> RemovalReport:
-        return RemovalReport(self.remover.removed.get(key, {}), self.get_time_seconds())
+        removed = self.remover.removed.get(key, {})
+        if self._object_remover is not None:
+            removed = self._object_remover.limit_selections(key, removed)
+        return RemovalReport(removed, self.get_time_seconds())
 
     def _has_peer_records(self) -> bool:
         member_count = 1 + sum(repairer.has_exchanged for repairer in self._repairers)
@@ -240,14 +257,17 @@ class ShardReplica:
         return self.log.is_loaded and is_caught_up and is_quorum and self.remover.is_caught_up()
 
     def collect_metrics(self) -> dict[str, float]:
-        totals = self.store.totals
+        totals, objects, object_remover = self.store.totals, self.file_copier.objects, self._object_remover
+        pending_count = len(object_remover.list_pending_keys()) if object_remover else 0
         return {
             "shard_is_verified": self.log.is_loaded and self.verification.is_complete,
             "shard_reachable_peers": self._count_reachable_peers(),
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
             "shard_refused_sites": self.quota.count_refused_sites(),
             "shard_missing_files": self.store.files.count_missing_leaves(self.settings.shard),
-            "shard_pending_erasures": self.remover.count_pending_sites(),
+            "shard_pending_erasures": max(self.remover.count_pending_sites(), pending_count),
+            "shard_unmoved_files": len(self.store.files.unmoved_files),
+            "shard_failed_object_writes_total": objects.failed_write_count if objects else 0,
             "shard_compactions_total": self.remover.compaction_count,
             "shard_logs": totals.log_count,
             "shard_leaves_total": totals.leaf_count,
@@ -351,6 +371,11 @@ class ShardReplica:
             return ForwardsReply(forwards.list_positions(peer.member_id, key) + forwards.list_uploads(key))
         if isinstance(request, CopyRequest):
             self.model_file_stager.start_copy(peer, call_id, request)
+            return None
+        if isinstance(request, PartsOffer):
+            if self.file_copier.objects is None:
+                return PartsAnswer([], may_have_chunks=True)
+            self.file_copier.objects.answer_offer(peer, call_id, request)
             return None
         if isinstance(request, RemovalRequest):
             return self._build_removal_report(request.key)

@@ -38,6 +38,10 @@ class LoggedFile(NamedTuple):
     file: PayloadFile
     is_erased: bool = False
 
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.generation, self.leaf_index
+
 
 class SegmentReader:
     def __init__(

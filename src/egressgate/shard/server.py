@@ -1,5 +1,6 @@
 """A replica of a shard as a state process and its ingest workers."""
 
+import dataclasses
 import functools
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from egressgate.node.worker_supervisor import WorkerOptions
 from egressgate.shard.config import ShardConfig
 from egressgate.shard.identity import load_shard_binding
 from egressgate.shard.ingest_worker import IngestSettings, IngestWorker
+from egressgate.shard.object_client import BucketClient
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
 from egressgate.shard.worker_count import choose_worker_count
@@ -24,11 +26,12 @@ def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.
     config = load_config(config_path, ShardConfig)
     binding = load_shard_binding(config)
     worker_count = config.worker_count or choose_worker_count(config, config_path)
-    settings = IngestSettings(config.shard, len(config.peer_addresses))
+    settings = IngestSettings(config.shard, len(config.peer_addresses), config.payload_uri)
+    object_client = None if config.payload_uri is None else BucketClient(config.payload_uri, config.shard)
     reduce_collections()
     run_node(
         config,
-        functools.partial(_create_service, config),
+        functools.partial(_create_service, config, object_client),
         binding=binding,
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,
@@ -36,7 +39,12 @@ def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.
     )
 
 
-def _create_service(config: ShardConfig, environment: Environment, peers: PeerNetwork | None) -> Service:
+def _create_service(
+    config: ShardConfig,
+    object_client: BucketClient | None,
+    environment: Environment,
+    peers: PeerNetwork | None,
+) -> Service:
     if peers is None:
         raise InputError("a replica of a shard needs peer_addresses")
     key = load_signing_key(config.key_file)
@@ -49,4 +57,4 @@ def _create_service(config: ShardConfig, environment: Environment, peers: PeerNe
         config.site_quota_mib,
         config.payload_retention_days,
     )
-    return ShardService(settings, environment, peers)
+    return ShardService(settings, dataclasses.replace(environment, object_client=object_client), peers)

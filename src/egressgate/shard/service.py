@@ -74,6 +74,7 @@ class ShardService:
                 self._router.handle_request,
                 peers,
                 environment.run_in_worker,
+                environment.object_client,
             ),
         )
         peers.set_bulk_handler(self._handle_bulk_call)

@@ -12,6 +12,7 @@ from egressgate.errors import AuthorizationError, EgressGateError, NotFoundError
 from egressgate.node.worker_environment import WORKER_ROLE
 from egressgate.shard import worker_calls as calls
 from egressgate.shard.mirror_heads import MirrorHeads
+from egressgate.shard.object_exchange import PartAcceptance
 from egressgate.shard.payload_stores import WriteGrant
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS
 from egressgate.shard.replica import ShardReplica
@@ -36,6 +37,7 @@ class UploadEndpoints:
         self._replica = replica
         self._store = replica.store
         self._writes = replica.file_copier.writes
+        self._objects = replica.file_copier.objects
         self._access = access
         self._heads = heads
         # By key. It is charged the bytes that store nothing new; the quota bounds the others.
@@ -72,9 +74,8 @@ class UploadEndpoints:
         except Exception as error:
             response = encode_exception(error)
         if grant is not None:
-            return calls.UploadDecision(
-                grant=grant, member_ids=self._replica.file_copier.list_worker_member_ids()
-            )
+            member_ids = () if grant.objects else self._replica.file_copier.list_worker_member_ids()
+            return calls.UploadDecision(grant=grant, member_ids=member_ids)
         return calls.UploadDecision(self._sign_reply(upload, response))
 
     async def _grant_upload(
@@ -106,10 +107,16 @@ class UploadEndpoints:
             self._waste_share.charge_client(key, size_bytes)
             await replica.file_quorum.require_copies(read.snapshot, *position)
         replica.quota.reserve_upload(key, position)
-        if size_bytes and (grant := await self._writes.grant_write(key, position, file)):
+        if self._objects is not None:
+            if size_bytes and (grant := await self._objects.grant_write(logged)):
+                self._writes.record_write(key)
+                return grant
+            missing = await self._objects.list_missing_chunks(logged, asks_peers=True)
+        elif size_bytes and (grant := await self._writes.grant_write(key, position, file)):
             replica.pending_forwards.record_upload(key, position, is_finished=False)
             return grant
-        missing = await self._writes.list_missing_chunks(key, position, file)
+        else:
+            missing = await self._writes.list_missing_chunks(key, position, file)
         return await self._build_reply(key, delivery, signer, missing, send_heartbeat)
 
     def _find_file(self, key: str, mirror: Mirror, delivery: ChunkDelivery) -> LoggedFile | None:
@@ -123,33 +130,48 @@ class UploadEndpoints:
     async def _accept_upload(self, report: calls.WrittenUpload, call: Request) -> calls.UploadDecision:
         upload, grant = report.upload, report.written.grant
         self._replica.pending_forwards.record_report(report.forwards)
+        is_refused = False
         try:
             delivery = decode_body(upload.body, ChunkDelivery, is_json=upload.is_json)
             self._access.authorize_site(
                 delivery.expand_notes(self._access.find_chain), signer := parse_verifier_key(upload.signer)
             )
-            is_repeated = self._store.files.open_store(grant.key).has_accepted_chunks(
-                grant.file, range(report.written.start, report.written.end)
-            )
-            if (missing := await self._writes.accept_range(report.written)) is None:
-                return calls.UploadDecision()
-            if is_repeated:
+            missing, is_refused, is_on_majority = await self._accept_range(report, call.send_heartbeat)
+            if missing is None:
+                return calls.UploadDecision(is_part_refused=is_refused)
+            if is_refused:
                 self._waste_share.charge_client(grant.key, upload.size_bytes, request_count=1)
-            else:
-                self._replica.pending_forwards.record_upload(
-                    grant.key, grant.position, is_finished=not missing
-                )
-            if not report.is_on_majority:  # A replica that is cut off must send the gate to another one.
+            if not is_on_majority:  # A replica that is cut off must send the gate to another one.
                 await self._replica.confirm_state(grant.key)
             reply = await self._build_reply(grant.key, delivery, signer, missing, call.send_heartbeat)
         except Exception as error:
-            return calls.UploadDecision(self._sign_reply(upload, encode_exception(error)))
+            response = self._sign_reply(upload, encode_exception(error))
+            return calls.UploadDecision(response, is_part_refused=is_refused)
         response = self._access.admission.add_reply_headers(DELIVER_CHUNKS, _encode_reply(upload, reply))
         # Without a grant, the site's next request must wait for its shares.
         is_cheap = len(upload.body) <= SMALL_BODY_BYTES and not self._waste_share.get_debt_seconds(grant.key)
         return calls.UploadDecision(
-            self._sign_reply(upload, response), keeps_grant=bool(missing) and is_cheap
+            self._sign_reply(upload, response),
+            keeps_grant=bool(missing) and is_cheap,
+            is_part_refused=is_refused,
         )
+
+    async def _accept_range(
+        self, report: calls.WrittenUpload, send_heartbeat: SendHeartbeat
+    ) -> PartAcceptance:
+        grant = (written := report.written).grant
+        if grant.objects is not None:
+            if self._objects is None:
+                raise UnavailableError("this replica has no payload_uri")
+            self._writes.record_write(grant.key)
+            with hold_reply(send_heartbeat, CONFIRM_TIMEOUT_SECONDS):
+                return await self._objects.accept_part(written)
+        is_repeated = self._store.files.open_store(grant.key).has_accepted_chunks(
+            grant.file, range(written.start, written.end)
+        )
+        if (missing := await self._writes.accept_range(written)) is not None and not is_repeated:
+            self._replica.pending_forwards.record_upload(grant.key, grant.position, is_finished=not missing)
+        return PartAcceptance(missing, is_repeated, report.is_on_majority)
 
     async def _refuse_upload(self, refusal: calls.RefusedUpload, _: Request) -> Response:
         if refusal.key is not None:

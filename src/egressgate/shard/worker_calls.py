@@ -10,7 +10,8 @@ import msgspec
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty
 from egressgate.api.vendor import SiteChunks, SiteChunksRequest
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.shard.payload_stores import Position, WriteGrant
+from egressgate.shard.object_keys import ObjectPart
+from egressgate.shard.payload_stores import Position, ReadGrant, WriteGrant
 from egressgate.transport.interfaces import Response
 from egressgate.transport.rpc import Endpoint
 
@@ -39,13 +40,15 @@ class UploadDecision(_WorkerMessage, frozen=True):
     grant: WriteGrant | None = None
     member_ids: tuple[int, ...] = ()  # The replicas to which the worker forwards the file's ranges.
     keeps_grant: bool = False  # With a response: whether further ranges may use the worker's grant.
+    is_part_refused: bool = False  # The worker must delete `WrittenRange.part`.
 
 
 class WrittenRange(_WorkerMessage, frozen=True):
     grant: WriteGrant
     start: int
     end: int
-    error: tuple[int, str] | None  # The number and text of the write's `OSError`.
+    error: tuple[int, str] | None  # The number and text of the write's error.
+    part: ObjectPart | None = None  # The object, if the grant has `objects`.
 
 
 class ForwardReport(_WorkerMessage, frozen=True):
@@ -86,8 +89,8 @@ class RangeAcceptance(_WorkerMessage, frozen=True):
     is_complete: bool
 
 
-class ReadGrant(_WorkerMessage, frozen=True):
-    file: PayloadFile | None  # None if no stored leaf names one, or if it is erased.
+class ReadDecision(_WorkerMessage, frozen=True):
+    grant: ReadGrant | None  # None if no stored leaf names a file, or if it is erased.
 
 
 class CopyJob(_WorkerMessage, frozen=True):
@@ -118,7 +121,7 @@ REPORT_FORWARDS = Endpoint("/worker/report-forwards", ForwardReport, Empty, _MAX
 AUTHORIZE_FORWARD = Endpoint("/worker/authorize-forward", ForwardedFile, ForwardDecision, _MAX_CALL_BYTES)
 ACCEPT_FORWARD = Endpoint("/worker/accept-forward", WrittenRange, RangeAcceptance, _MAX_CALL_BYTES)
 # An operator's read. The worker passes on that client's identity, so these two need the role operator.
-AUTHORIZE_READ = Endpoint("/worker/authorize-read", SiteChunksRequest, ReadGrant)
+AUTHORIZE_READ = Endpoint("/worker/authorize-read", SiteChunksRequest, ReadDecision)
 # For a worker that cannot read the chunks. The state process repairs the file from its peers.
 RECOVER_CHUNKS = Endpoint("/worker/recover-chunks", SiteChunksRequest, SiteChunks)
 # The first call waits until there is a job.

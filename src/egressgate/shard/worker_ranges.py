@@ -7,7 +7,8 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard import worker_calls as calls
-from egressgate.shard.payload_stores import RangeStore, WriteGrant
+from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
+from egressgate.storage.interfaces import ObjectStoreError
 
 # A worker also relays small requests, which wait while it hashes this many chunks, for about 1 ms.
 HASH_STEP_CHUNK_COUNT = 12
@@ -27,18 +28,20 @@ async def verify_in_steps(file: PayloadFile, start: int, data: memoryview) -> ra
 async def write_range(
     store: RangeStore, grant: WriteGrant, start: int, data: memoryview
 ) -> calls.WrittenRange:
-    chunks, failure = grant.file.find_chunks(start, len(data)), None
+    chunks, failure, part = grant.file.find_chunks(start, len(data)), None, None
     try:
-        await store.write_range(grant, start, data)
+        part = await store.write_range(grant, start, data)
     except OSError as error:
         failure = (error.errno or 0, error.strerror or type(error).__name__)
-    return calls.WrittenRange(grant, chunks.start, chunks.stop, failure)
+    except ObjectStoreError as error:
+        failure = (0, str(error))
+    return calls.WrittenRange(grant, chunks.start, chunks.stop, failure, part)
 
 
-async def read_verified_range(store: RangeStore, key: str, file: PayloadFile, chunks: range) -> bytes:
+async def read_verified_range(store: RangeStore, grant: ReadGrant, chunks: range) -> bytes:
     """Return nothing unless a complete file has them intact. Only the state process can tell why not."""
-    with contextlib.suppress(OSError, VerificationError):
-        data = await store.read_range(key, file, chunks)
-        if await verify_in_steps(file, chunks.start, memoryview(data)) == chunks:
+    with contextlib.suppress(OSError, ObjectStoreError, VerificationError):
+        data = await store.read_range(grant, chunks)
+        if await verify_in_steps(grant.file, chunks.start, memoryview(data)) == chunks:
             return data
     return b""

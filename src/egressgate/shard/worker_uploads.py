@@ -23,6 +23,7 @@ from egressgate.shard.worker_ranges import (
 )
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.error_body import encode_error
+from egressgate.transport.heartbeats import hold_reply_until_exit
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import has_json_body
 from egressgate.transport.rpc import check_request_size, decode_body
@@ -103,7 +104,9 @@ class UploadHandler:
         message = ForwardedChunks(grant.key, grant.position, grant.file, start, data)
         forwards = self._forwarder.start_forwards(message, decision.member_ids)
         try:
-            written = await write_range(self._store, grant, start, data)
+            # A gate would only repeat its bytes to the same object store through another worker.
+            with hold_reply_until_exit(request.send_heartbeat if grant.objects else None):
+                written = await write_range(self._store, grant, start, data)
             is_on_majority = await self._forwarder.wait_for_majority(forwards, request.send_heartbeat)
         finally:
             self._forwarder.detach_forwards(forwards)
@@ -111,6 +114,8 @@ class UploadHandler:
         # 4. The state process checks erasure again, counts the chunks, and signs the reply.
         report = calls.WrittenUpload(upload, written, is_on_majority, self._forwarder.build_report())
         decision = await call_state(calls.ACCEPT_UPLOAD, report, request.send_heartbeat)
+        if decision.is_part_refused and written.part is not None:
+            await self._store.delete_part(grant, written.part)
         if not decision.keeps_grant:
             self._grants.discard_grant(grant_name)
         return decision.response

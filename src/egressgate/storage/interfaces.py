@@ -3,6 +3,8 @@
 import sqlite3
 from typing import Protocol
 
+from egressgate.errors import UnavailableError
+
 
 class File(Protocol):
     """A file in the data directory. A write survives power loss only after `sync` returns."""
@@ -95,3 +97,28 @@ class Disk(Protocol):
         """Replace the marker atomically with respect to a process crash."""
 
     def delete_marker(self) -> None: ...
+
+
+class ObjectStoreError(UnavailableError):
+    """An object store is down, slow, full or refusing. The message names it, and has no credential."""
+
+
+class ObjectClient(Protocol):
+    """An object store, below one prefix. Each method raises `ObjectStoreError` within a timeout.
+
+    A write that has failed may still take effect. Reads and listings show every write that has returned.
+    """
+
+    description: str  # For messages.
+
+    async def put_object(self, key: str, data: bytes | memoryview) -> None:
+        """Return once the store has confirmed the whole object."""
+
+    async def read_object(self, key: str, offsets: slice | None = None) -> memoryview | None:
+        """Return None if the object or its bucket is absent."""
+
+    async def list_keys(self, directory: str) -> list[str]:
+        """Return the key of every object below `directory`."""
+
+    async def delete_object(self, key: str) -> None:
+        """Delete the object, if it exists."""

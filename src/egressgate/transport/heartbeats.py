@@ -56,6 +56,27 @@ def hold_reply(send_heartbeat: Callable[[float], None] | None, timeout_seconds: 
         timer.cancel()
 
 
+@contextlib.contextmanager
+def hold_reply_until_exit(send_heartbeat: Callable[[float], None] | None) -> Iterator[None]:
+    """Like `hold_reply`, for a block whose own timeout is longer than one heartbeat can promise."""
+    if send_heartbeat is None:
+        yield
+        return
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def repeat_heartbeat() -> None:
+        nonlocal timer
+        send_heartbeat(2 * MIN_CHUNK_OVERDUE_SECONDS)
+        timer = loop.call_later(MIN_CHUNK_OVERDUE_SECONDS, repeat_heartbeat)
+
+    timer = loop.call_later(MIN_OVERDUE_SECONDS, repeat_heartbeat)
+    try:
+        yield
+    finally:
+        timer.cancel()
+
+
 def encode_heartbeat(timeout_seconds: float) -> bytes:
     return bytes([min(math.ceil(timeout_seconds * _UNITS_PER_SECOND), _HEARTBEAT_VALUES[-1])])
 

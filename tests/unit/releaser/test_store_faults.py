@@ -24,13 +24,14 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.scheduler import Scheduler
-from egressgate.releaser.sources import object_store, store_urls
+from egressgate.releaser.sources import object_store
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
+from egressgate.transport import store_urls
 from tests.support.object_store import (
     CONNECTION_RESET,
     Interceptor,

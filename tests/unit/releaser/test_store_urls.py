@@ -19,11 +19,10 @@ from urllib.parse import quote
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources import store_urls
-from egressgate.releaser.sources.credentials import choose_aws_credentials
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.locations import resolve_location
-from egressgate.transport import system_roots
+from egressgate.transport import store_urls, system_roots
+from egressgate.transport.store_credentials import choose_aws_credentials
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.transport.support import Organisation
 
@@ -88,7 +87,7 @@ def test_aws_profile_supplies_the_keys(server: Server, tmp_path: Path) -> None:
 def test_federated_google_credentials_are_exchanged_for_a_token(
     server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, token_path: str
 ) -> None:
-    monkeypatch.setattr("egressgate.releaser.sources.credentials._TOKEN_TIMEOUT_SECONDS", 1)
+    monkeypatch.setattr("egressgate.transport.store_credentials._TOKEN_TIMEOUT_SECONDS", 1)
     (tmp_path / "subject").write_text("SUBJECT")
     description = {
         "type": "external_account",

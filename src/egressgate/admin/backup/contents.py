@@ -150,7 +150,7 @@ def _replay_shard(log: LogSnapshot, shard_name: str, confirmed: ConfirmedCopy | 
     is_stopped, confirmed = confirmed is None, confirmed or ConfirmedCopy(record_index=0)
     # `_IndexedFiles` reads and writes no directory.
     disk = SimpleNamespace(open_directory=lambda _name: None, get_free_bytes=None)
-    environment = cast(Environment, SimpleNamespace(disk=disk, run_in_worker=None))
+    environment = cast(Environment, SimpleNamespace(disk=disk, run_in_worker=None, object_client=None))
     store = ShardStore(environment, log.read_record, CorruptStateError)
     store.files = files = _IndexedFiles(environment, store.get_snapshot, CorruptStateError)
     log.replay_records(store, confirmed.repaired_indexes)

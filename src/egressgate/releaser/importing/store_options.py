@@ -7,7 +7,7 @@ from tempfile import NamedTemporaryFile
 from typing import Any, cast
 
 from egressgate.releaser.sources.locations import resolve_location
-from egressgate.releaser.sources.store_urls import build_clients, parse_url
+from egressgate.transport.store_urls import build_clients, parse_url
 
 _SCHEMES = {"gcs": "gs", "abfs": "az", "abfss": "az"}
 _VARIABLES_BY_OPTION = {"endpoint_url": "AWS_ENDPOINT_URL_S3", "access_key_id": "AWS_SESSION_TOKEN"}

@@ -69,7 +69,7 @@ def _resolve_store_url(
 ) -> tuple[Store, str]:
     # Only a URL pays for the import of the client.
     from egressgate.releaser.sources.object_store import ObjectStore
-    from egressgate.releaser.sources.store_urls import parse_url
+    from egressgate.transport.store_urls import parse_url
 
     url, path = parse_url(text)
     if url not in open_stores:

@@ -13,7 +13,7 @@ from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.replaced_keys import REPLACEMENT_CHARACTER
 from egressgate.releaser.sources.store import check_file_count
-from egressgate.releaser.sources.store_urls import Client, Clients
+from egressgate.transport.store_urls import Client, Clients
 
 if TYPE_CHECKING:
     from collections.abc import AsyncIterator, Sequence

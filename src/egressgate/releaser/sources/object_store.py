@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, TypeVar
 import obstore
 import uvloop  # noqa: F401  # Otherwise a signal handler can find it half imported by the first request.
 from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
-from obstore.store import MemoryStore
 
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests, start_request
@@ -27,14 +26,13 @@ from egressgate.releaser.sources.store import (
     TransientStoreError,
     build_change_error,
 )
-from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
+from egressgate.transport.store_urls import BucketUrl, build_clients, start_client_threads
 
 if TYPE_CHECKING:
     from obstore import GetOptions, ListResult, ObjectMeta, PutResult
 
 Result = TypeVar("Result")
 
-_THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _DIGEST_ATTRIBUTE = "egressgatesha256"  # Azure allows no hyphen in the name, and proxies drop an underscore.
 _WRITER_ATTRIBUTE = "egressgatewriter"  # Without it, `outcomes seal` of 0.6.0 doubts a part.
 _MAX_BODY_RETRY_COUNT = 2
@@ -354,21 +352,7 @@ async def _retry_after_expiry(request: Callable[[], Awaitable[Result]]) -> Resul
     return await request()
 
 
-def _start_client_threads() -> int:
-    """Return the process in which they run. Their number can only be set through the environment.
-
-    The default is one for each core. Each keeps the peak size of its own malloc arena, which took 135 MiB
-    more on 32 cores, with no gain in speed (journal/object-store.md).
-    """
-    is_preset = _THREAD_COUNT_VARIABLE in os.environ
-    os.environ.setdefault(_THREAD_COUNT_VARIABLE, "2")
-    MemoryStore().list().collect()
-    if not is_preset:
-        del os.environ[_THREAD_COUNT_VARIABLE]
-    return os.getpid()
-
-
-_CLIENT_PROCESS_ID = _start_client_threads()
+_CLIENT_PROCESS_ID = start_client_threads()
 
 
 def _get_key(path: str) -> str:

@@ -14,9 +14,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
 
-from obstore.store import AzureStore, GCSStore, S3Store
+from obstore.store import AzureStore, GCSStore, MemoryStore, S3Store
 
-from egressgate.releaser.sources import credentials
+from egressgate.transport import store_credentials as credentials
 from egressgate.transport.system_roots import read_system_roots
 
 Client = S3Store | GCSStore | AzureStore
@@ -25,6 +25,7 @@ _ClientFactory = tuple[Callable[..., Client], str | None]  # A constructor, and 
 
 _REQUEST_TIMEOUT_SECONDS, _MIN_READ_TIMEOUT_SECONDS = 120, 15
 _BACKOFF = {"init_backoff": timedelta(milliseconds=25), "max_backoff": timedelta(seconds=2), "base": 3}
+_THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _NO_TIMEOUT = timedelta(days=365)
 # Any explicit proxy disables those of the environment. No host uses this one.
 _NO_PROXY_OPTIONS = {"proxy_url": "http://127.0.0.1:0", "proxy_excludes": "*,0.0.0.0/0,::/0"}
@@ -102,7 +103,21 @@ def parse_url(text: str) -> tuple[BucketUrl, str]:
     return BucketUrl(url.scheme, user, password, authority, path.partition("/")[0], options), path
 
 
-def build_clients(url: BucketUrl) -> Clients:
+def start_client_threads() -> int:
+    """Return the process in which they run. Their number can only be set through the environment.
+
+    The default is one for each core. Each keeps the peak size of its own malloc arena, which took 135 MiB
+    more on 32 cores, with no gain in speed (journal/object-store.md).
+    """
+    is_preset = _THREAD_COUNT_VARIABLE in os.environ
+    os.environ.setdefault(_THREAD_COUNT_VARIABLE, "2")
+    MemoryStore().list().collect()
+    if not is_preset:
+        del os.environ[_THREAD_COUNT_VARIABLE]
+    return os.getpid()
+
+
+def build_clients(url: BucketUrl, *, signs_payloads: bool = True) -> Clients:
     options = {name: value for name, value in url.options if name not in _IGNORED_OPTIONS}
     common_options = _take_connection_options(options)
     if not re.fullmatch(r"\d{1,6}(\.\d+)?", retry_text := options.pop("retry_limit_seconds", "30")):
@@ -110,6 +125,8 @@ def build_clients(url: BucketUrl) -> Clients:
     retry_seconds = float(retry_text)
     retry_config = {"backoff": _BACKOFF, "retry_timeout": timedelta(seconds=retry_seconds)}
     constructor, endpoint = _BUILDERS[url.scheme](url, options)
+    if url.scheme == "s3" and not signs_payloads:
+        constructor = partial(constructor, unsigned_payload=True)
     common_options |= {"allow_http": (endpoint or "").startswith("http://"), "timeout": _NO_TIMEOUT}
 
     def build_client(max_retry_count: int = sys.maxsize, **client_options: object) -> Client:

@@ -1,0 +1,72 @@
+"""A worker's half of the payload store in an object store. Each written range becomes one object."""
+
+import contextlib
+import random
+
+from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.shard.disk_store import compute_directory_name
+from egressgate.shard.object_keys import ObjectPart, select_parts
+from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
+from egressgate.storage.interfaces import ObjectClient, ObjectStoreError
+from egressgate.transport.concurrency import gather_results
+
+
+class ObjectRangeStore:
+    """Implements `RangeStore`. A grant without `objects` goes to `disk_store`."""
+
+    def __init__(self, client: ObjectClient, disk_store: RangeStore, random_source: random.Random) -> None:
+        self._client = client
+        self._disk_store = disk_store
+        self._random = random_source
+        self._found_marker_keys: set[str] = set()
+
+    async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> ObjectPart | None:
+        if (target := grant.objects) is None:
+            return await self._disk_store.write_range(grant, start, data)
+        if target.marker_key not in self._found_marker_keys:
+            await require_marker(self._client, target.marker_key)
+            self._found_marker_keys.add(target.marker_key)
+        end = grant.file.find_chunks(start, len(data)).stop
+        part = ObjectPart(start, end, self._random.randrange(1, 2**64), target.leaf_label)
+        await self._client.put_object(_build_key(grant, part), data)
+        return part
+
+    async def delete_part(self, grant: WriteGrant, part: ObjectPart) -> None:
+        with contextlib.suppress(ObjectStoreError):  # The erasure of its windows lists it.
+            await self._client.delete_object(_build_key(grant, part))
+
+    async def read_range(self, grant: ReadGrant, chunks: range) -> bytes:
+        if grant.objects is None:
+            return await self._disk_store.read_range(grant, chunks)
+        return await read_parts(
+            self._client, compute_directory_name(grant.key), grant.objects, grant.file, chunks
+        )
+
+
+def _build_key(grant: WriteGrant, part: ObjectPart) -> str:
+    return part.build_key(compute_directory_name(grant.key), grant.file.name)
+
+
+async def read_parts(
+    client: ObjectClient, directory: str, parts: list[ObjectPart], file: PayloadFile, chunks: range
+) -> bytes:
+    """Return the unverified `chunks`, with one request for each part, and fewer bytes if one is absent."""
+    file_name = file.name
+
+    async def read_part(part: ObjectPart, part_chunks: range) -> bytes | memoryview:
+        offsets, base = file.locate_chunks(part_chunks), part.start * CHUNK_SIZE_BYTES
+        key = part.build_key(directory, file_name)
+        return await client.read_object(key, slice(offsets.start - base, offsets.stop - base)) or b""
+
+    selection = select_parts(parts, chunks) or ()
+    return b"".join(await gather_results(read_part(*item) for item in selection))
+
+
+async def require_marker(client: ObjectClient, marker_key: str) -> None:
+    """A wrong bucket or prefix would take writes that nobody finds, and report every object as absent."""
+    if await client.read_object(marker_key) is None:
+        raise ObjectStoreError(
+            f"{client.description} lacks the object {marker_key}, so payload_uri does not name the store "
+            "that holds this shard's files"
+        )
