@@ -10,7 +10,8 @@ from egressgate.node.environment import Environment
 from egressgate.shard.object_ranges import require_marker
 from egressgate.storage.interfaces import Disk, ObjectClient
 
-MARKER_DIRECTORY_NAME = "payload-store"  # Its one empty file has the marker's name.
+# Its one empty file has the name of the marker. Backups copy it with the directories of payload files.
+MARKER_DIRECTORY_NAME = "payloads-store-marker"
 _KEY_PREFIX = "replicas/"
 
 
