@@ -29,7 +29,7 @@ RELEASER_PROBES = {
     "totals_upload": "egressgate.releaser.sending.totals_sender.TotalsSender._upload_totals",
 }
 GATE_PROBES = {
-    "noise": "egressgate.gate.payload_builder.PayloadBuilder._store_file",
+    "noise": "egressgate.gate.payload_builder._store_file",
     "entries": "egressgate.signedlog.mirror_link.MirrorLink.send_leaves",
     "chunks": "egressgate.gate.file_delivery.FileDeliverer._upload_files",
     "cosigning": "egressgate.signedlog.publisher.Publisher._run_round",

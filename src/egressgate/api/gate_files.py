@@ -1,11 +1,12 @@
 """The gate's endpoints for chunks, inside the site, and the client's side of a download."""
 
+import datetime
 from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 import msgspec
 
-from egressgate.api.gate import RandomId
+from egressgate.api.gate import RandomId, TotalsUpload
 from egressgate.api.log import Message
 from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.ledger.canonical import Count, Digest
@@ -13,6 +14,7 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_TOTALS_BYTES, MAX_TOTALS_RANGE_CHUNK_COUNT
 from egressgate.transport.chunk_transfer import download_payload
 from egressgate.transport.rpc import Endpoint
+from egressgate.transport.timing import MAX_PREPARATION_LEAD_SECONDS
 
 
 class ReleaseChunksRequest(Message, frozen=True, kw_only=True):
@@ -41,7 +43,23 @@ class MissingTotals(Message, frozen=True, kw_only=True):
     indexes: list[_TotalsChunkIndex]  # Of the chunks that the leader still needs.
 
 
-# Role releaser. Leader only. It follows a release request that has failed with NotFoundError.
+class PreparationRequest(Message, frozen=True, kw_only=True):
+    """The first three fields are those of the `ReleaseRequest` that follows after `lead_seconds`."""
+
+    window: datetime.date
+    plan_sha256: Digest
+    upload: TotalsUpload
+    lead_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_PREPARATION_LEAD_SECONDS)]
+
+
+class PreparationReply(Message, frozen=True, kw_only=True):
+    needs_totals: bool  # False if the ledger would admit none of the queries.
+
+
+# Role releaser. Leader only. The leader noises the totals that follow, and a majority stores their files.
+# Only a release request commits them. A replica of 0.6.0 answers with NotFoundError.
+PREPARE_RELEASE = Endpoint("/v1/prepare-release", PreparationRequest, PreparationReply)
+# Role releaser. Leader only. It follows that, or a release request that has failed with NotFoundError.
 UPLOAD_TOTALS = Endpoint(
     "/v1/totals-chunks", TotalsChunks, MissingTotals, (MAX_TOTALS_RANGE_CHUNK_COUNT + 1) * CHUNK_SIZE_BYTES
 )

@@ -21,8 +21,8 @@ from egressgate.privacy.plan import VALUE_SIZE_BYTES
 # OpenDP draws this many in about 1 ms. For fewer, waking a worker thread costs more than it saves.
 _MAX_INLINE_VALUE_COUNT = 64
 
-# By query: the noised values of an upload, and the charge for which they were drawn.
-UploadedPayloads = Mapping[str, tuple[Charge, memoryview]]
+# By query: the noised values of an upload or their stored file, and the charge for which they were drawn.
+UploadedPayloads = Mapping[str, tuple[Charge, memoryview | PayloadFile]]
 
 
 class MissingTotalsError(NotFoundError):
@@ -36,6 +36,41 @@ class MissingTotalsError(NotFoundError):
 def is_stored_as_file(ledger: SiteLedger, charge: Charge) -> bool:
     is_large = charge.payload_size_bytes > limits.MAX_INLINE_PAYLOAD_BYTES
     return is_large and ledger.supports_feature(LogFeature.PAYLOAD_FILES)
+
+
+def require_totals_size(query: str, charge: Charge, size_bytes: int) -> None:
+    if size_bytes != charge.value_count * VALUE_SIZE_BYTES:
+        raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
+
+
+async def store_files(
+    log: GateLog, contents: dict[str, memoryview | PayloadFile], holds: contextlib.ExitStack
+) -> dict[str, PayloadFile]:
+    """Write the payloads that are not files yet. `holds` keeps every file from deletion.
+
+    It empties `contents`, because their copy can stall, and no limit on memory may count them then.
+    """
+    if size_bytes := sum(len(content) for content in contents.values() if isinstance(content, memoryview)):
+        await log.require_space(size_bytes)
+    return {query: await _store_file(log, contents.pop(query), holds) for query in list(contents)}
+
+
+async def _store_file(
+    log: GateLog, content: memoryview | PayloadFile, holds: contextlib.ExitStack
+) -> PayloadFile:
+    if isinstance(content, PayloadFile):
+        holds.enter_context(log.payloads.hold_files([content]))
+        return content
+    run_in_worker = log.environment.run_in_worker
+    chunk_digests, digest = await asyncio.gather(
+        run_in_worker(functools.partial(compute_chunk_digests, content)),
+        run_in_worker(lambda: hashlib.sha256(content).hexdigest()),
+    )
+    file = PayloadFile(size_bytes=len(content), chunk_digests=chunk_digests, sha256=digest)
+    holds.enter_context(log.payloads.hold_files([file]))
+    if missing := await log.payloads.write_verified_chunks(file, 0, cast(bytes, content)):
+        raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
+    return file
 
 
 class PayloadBuilder:
@@ -53,7 +88,7 @@ class PayloadBuilder:
 
     def count_record_bytes(self) -> int:
         """Return the most bytes that the payloads can add to a Raft record. A larger upload is a file."""
-        sizes = [len(content) for _, content in self._uploaded.values()]
+        sizes = [len(content) for _, content in self._uploaded.values() if isinstance(content, memoryview)]
         sizes += map(len, self._request.totals.values())
         return sum(size for size in sizes if size <= limits.MAX_INLINE_TOTALS_BYTES)
 
@@ -62,8 +97,7 @@ class PayloadBuilder:
         request = self._request
         uploaded_sizes = request.upload.sizes_bytes if request.upload else {}
         for query, charge in charges.items():
-            if uploaded_sizes.get(query, len(request.totals[query])) != charge.value_count * VALUE_SIZE_BYTES:
-                raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
+            require_totals_size(query, charge, uploaded_sizes.get(query, len(request.totals[query])))
         needed = {query: charge for query, charge in charges.items() if query in uploaded_sizes}
         uploaded = {query: charge for query, (charge, _) in self._uploaded.items()}
         if not self.select_unbuilt(needed).items() <= uploaded.items():
@@ -79,31 +113,27 @@ class PayloadBuilder:
     async def build_payloads(self, ledger: SiteLedger, charges: Mapping[str, Charge]) -> None:
         """Build all of them or none. A failure leaves files that no entry names, which are never sent."""
         file_queries = [query for query, charge in charges.items() if is_stored_as_file(ledger, charge)]
-        if file_queries:
-            await self._log.require_space(sum(charges[query].payload_size_bytes for query in file_queries))
         contents = await self._add_noise(charges)
-        for query in file_queries:  # The copy can stall, and no limit on memory counts this request then.
-            self._uploaded.pop(query, None)
-        files = {query: await self._store_file(memoryview(contents.pop(query))) for query in file_queries}
+        files = await self._store_files({query: contents.pop(query) for query in file_queries})
         if files:
             await self._log.replicate_files(list(files.values()))
         for query, charge in charges.items():
-            self._payloads[query] = charge, files.get(query) or bytes(contents[query])
+            self._payloads[query] = charge, files.get(query) or bytes(cast(memoryview, contents[query]))
 
     def release_files(self) -> None:
         """Let the files be deleted, unless an entry names them."""
         self._file_holds.close()
 
-    async def _add_noise(self, charges: Mapping[str, Charge]) -> dict[str, bytes | memoryview]:
+    async def _add_noise(self, charges: Mapping[str, Charge]) -> dict[str, memoryview | PayloadFile]:
         totals, upload = self._request.totals, self._request.upload
         uploaded = {
             query: self._uploaded[query][1] for query in charges if upload and query in upload.sizes_bytes
         }
         inline_charges = {query: charge for query, charge in charges.items() if query not in uploaded}
 
-        def noise_inline_totals() -> dict[str, bytes]:
+        def noise_inline_totals() -> dict[str, memoryview]:
             return {
-                query: add_noise(self._sampler, totals[query], charge.grid_sigma, charge.encoding)
+                query: memoryview(add_noise(self._sampler, totals[query], charge.grid_sigma, charge.encoding))
                 for query, charge in inline_charges.items()
             }
 
@@ -111,14 +141,7 @@ class PayloadBuilder:
             return {**uploaded, **noise_inline_totals()}
         return {**uploaded, **await self._log.environment.run_in_worker(noise_inline_totals)}
 
-    async def _store_file(self, content: memoryview) -> PayloadFile:
-        run_in_worker = self._log.environment.run_in_worker
-        chunk_digests, digest = await asyncio.gather(
-            run_in_worker(functools.partial(compute_chunk_digests, content)),
-            run_in_worker(lambda: hashlib.sha256(content).hexdigest()),
-        )
-        file = PayloadFile(size_bytes=len(content), chunk_digests=chunk_digests, sha256=digest)
-        self._file_holds.enter_context(self._log.payloads.hold_files([file]))
-        if missing := await self._log.payloads.write_verified_chunks(file, 0, cast(bytes, content)):
-            raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
-        return file
+    async def _store_files(self, contents: dict[str, memoryview | PayloadFile]) -> dict[str, PayloadFile]:
+        for query in contents:
+            self._uploaded.pop(query, None)
+        return await store_files(self._log, contents, self._file_holds)

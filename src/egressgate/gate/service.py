@@ -9,7 +9,7 @@ from egressgate import __version__
 from egressgate.api import gate
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.commands import GET_CLOCK, GET_TIME, LIST_QUERY_NAMES, READ_COMMAND, TimeReply
-from egressgate.api.gate_files import UPLOAD_TOTALS
+from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
 from egressgate.api.path_check import CHECK_PATHS
@@ -62,6 +62,7 @@ from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.gate.pending_stop import get_pending_stop
 from egressgate.gate.periods import estimate_time
 from egressgate.gate.policy_version import build_reply_version
+from egressgate.gate.preparation import prepare_release
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import ReadEndpoints
@@ -133,6 +134,9 @@ class GateService:
         router.add_endpoint(gate.GET_PLAN, self._get_plan, (*site_roles, "accumulator"))
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
+        router.add_endpoint(
+            PREPARE_RELEASE, lambda message, _: prepare_release(log, uploads, message), ("releaser",)
+        )
         router.add_endpoint(UPLOAD_TOTALS, lambda message, _: uploads.receive_chunks(message), ("releaser",))
         router.add_endpoint(
             PROVE_ROSTER, lambda message, _: log.prove_roster(message.challenge), ("releaser",)

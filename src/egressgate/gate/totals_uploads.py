@@ -1,11 +1,13 @@
 """Adds noise to totals as their chunks arrive, so that the leader keeps only the payloads, in memory.
 
 A release request that the ledger would admit opens an upload, with a fresh draw for each query. The request's
-repetition then finds the payloads. journal/release-pipeline.md has the reasons.
+repetition then finds the payloads. An upload that precedes its send time is also stored on a majority as
+soon as it is complete. journal/release-pipeline.md has the reasons.
 """
 
 import asyncio
 import bisect
+import contextlib
 import datetime
 import functools
 import itertools
@@ -14,16 +16,21 @@ from typing import NamedTuple
 
 from egressgate.api.gate import ReleaseRequest, TotalsUpload
 from egressgate.api.gate_files import MissingTotals, TotalsChunks
-from egressgate.errors import InputError, UnavailableError
-from egressgate.gate.payload_builder import UploadedPayloads
+from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.gate.payload_builder import (
+    UploadedPayloads,
+    is_stored_as_file,
+    require_totals_size,
+    store_files,
+)
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.payload_file import count_chunks
+from egressgate.ledger.payload_file import PayloadFile, count_chunks
 from egressgate.ledger.schedule import Charge
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PLAN_PAYLOAD_BYTES, MAX_TOTALS_BYTES
 from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES, NoisedPayload, Sampler
-from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS, STALLED_UPLOAD_SECONDS
 
-MAX_BUFFERED_BYTES = 2 * MAX_PLAN_PAYLOAD_BYTES
+MAX_BUFFERED_BYTES = MAX_PLAN_PAYLOAD_BYTES  # Of the payloads in memory.
 MAX_UPLOAD_COUNT = 64
 MAX_PARTIAL_BLOCK_COUNT = 512  # Of one upload. A releaser sends its chunks in order, and leaves a few.
 IDLE_TIMEOUT_SECONDS = MAX_CALL_SECONDS
@@ -34,7 +41,7 @@ class _Block(NamedTuple):
 
     start: int
     end: int
-    payload: NoisedPayload
+    query: str
     block_index: int
 
     @property
@@ -49,15 +56,20 @@ class _Upload:
         sizes_bytes: Mapping[str, int],
         charges: dict[str, Charge],
         sampler: Sampler,
+        send_time: float,
     ) -> None:
         self.window, self.sizes_bytes, self.charges = window, sizes_bytes, charges
         self.size_bytes = sum(sizes_bytes.values())
+        self.send_time = self.request_time = send_time  # Both are in loop time.
+        self.files: dict[str, PayloadFile] = {}  # Each has replaced an item of `payloads`.
+        self.file_holds = contextlib.ExitStack()
+        self.storage_task: asyncio.Task[None] | None = None
         self.payloads = {
             query: NoisedPayload(sampler, charge.value_count, charge.grid_sigma, charge.encoding)
             for query, charge in charges.items()
         }
         self._blocks = [
-            _Block(start, min(start + TOTALS_BLOCK_SIZE_BYTES, end), self.payloads[query], index)
+            _Block(start, min(start + TOTALS_BLOCK_SIZE_BYTES, end), query, index)
             for query, end in zip(sizes_bytes, itertools.accumulate(sizes_bytes.values()), strict=True)
             if query in charges
             for index, start in enumerate(range(end - sizes_bytes[query], end, TOTALS_BLOCK_SIZE_BYTES))
@@ -68,8 +80,21 @@ class _Upload:
         self.expiry_timer: asyncio.TimerHandle | None = None
 
     @property
-    def payload_size_bytes(self) -> int:
-        return sum(charge.payload_size_bytes for charge in self.charges.values())
+    def buffered_bytes(self) -> int:
+        return sum(self.charges[query].payload_size_bytes for query in self.payloads)
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.missing_chunks and all(payload.is_complete for payload in self.payloads.values())
+
+    def is_abandoned(self, now: float) -> bool:
+        """Return whether its client is silent, although it has chunks or the release request to send."""
+        silence_start_time = max(self.request_time, self.send_time if self.storage_task else 0)
+        return now >= silence_start_time + STALLED_UPLOAD_SECONDS
+
+    def add_noise(self, blocks: list[tuple[_Block, memoryview]]) -> None:
+        for block, totals in blocks:
+            self.payloads[block.query].add_block(block.block_index, totals)
 
     def collect_blocks(self, first_chunk: int, data: memoryview) -> list[tuple[_Block, memoryview]]:
         """Return the blocks that `data` completes, with their totals. No block is ever returned twice."""
@@ -108,8 +133,17 @@ class TotalsUploads:
         self._sampler = sampler
         self._uploads: dict[bytes, _Upload] = {}  # By the reading's ID.
 
-    def open_upload(self, window: datetime.date, reference: TotalsUpload, charges: dict[str, Charge]) -> None:
-        """Expect the totals of `charges`. An upload of the reading for anything else is discarded."""
+    def open_upload(
+        self,
+        window: datetime.date,
+        reference: TotalsUpload,
+        charges: dict[str, Charge],
+        lead_seconds: float = 0,
+    ) -> None:
+        """Expect the totals of `charges`. An upload of the reading for anything else is discarded.
+
+        `lead_seconds` is the time until the release request.
+        """
         if (upload := self._uploads.get(reference.reading_id)) is not None:
             has_same_layout = list(upload.sizes_bytes.items()) == list(reference.sizes_bytes.items())
             if upload.window == window and has_same_layout and charges.items() <= upload.charges.items():
@@ -117,11 +151,13 @@ class TotalsUploads:
             self.discard_upload(reference.reading_id)
         if (size_bytes := sum(reference.sizes_bytes.values())) > MAX_TOTALS_BYTES:
             raise InputError(f"the totals have {size_bytes} bytes; the limit is {MAX_TOTALS_BYTES}")
-        upload = _Upload(window, reference.sizes_bytes, charges, self._sampler)
-        buffered_bytes = sum(each.payload_size_bytes for each in (*self._uploads.values(), upload))
-        if len(self._uploads) >= MAX_UPLOAD_COUNT or buffered_bytes > MAX_BUFFERED_BYTES:
-            raise UnavailableError("the gate is receiving too many other totals; nothing was charged")
-        self._uploads[reference.reading_id] = upload
+        for query, charge in charges.items():
+            require_totals_size(query, charge, reference.sizes_bytes[query])
+        now = asyncio.get_running_loop().time()
+        self._require_capacity(sum(charge.payload_size_bytes for charge in charges.values()), now)
+        self._uploads[reference.reading_id] = _Upload(
+            window, reference.sizes_bytes, charges, self._sampler, now + lead_seconds
+        )
         self._renew_upload(reference.reading_id)
 
     async def receive_chunks(self, message: TotalsChunks) -> MissingTotals:
@@ -141,7 +177,7 @@ class TotalsUploads:
         self._log.record_upload(reading_id, upload.size_bytes, is_complete=not upload.missing_chunks)
         if blocks:  # The reply waits for the noise, which bounds the totals in memory.
             task = asyncio.create_task(
-                self._log.environment.run_in_worker(functools.partial(_add_noise, blocks))
+                self._log.environment.run_in_worker(functools.partial(upload.add_noise, blocks))
             )
             upload.noise_tasks.add(task)
             task.add_done_callback(functools.partial(self._finish_task, reading_id, upload))
@@ -150,35 +186,73 @@ class TotalsUploads:
 
     async def find_payloads(self, request: ReleaseRequest) -> UploadedPayloads:
         """Return the payloads of the request's upload, or none unless it is complete."""
-        upload = self._renew_upload(request.upload.reading_id) if request.upload else None
-        if upload is None or upload.window != request.window or upload.missing_chunks:
+        if not request.upload or (upload := self._renew_upload(request.upload.reading_id)) is None:
+            return {}
+        if upload.window != request.window or upload.missing_chunks:
             return {}
         if upload.noise_tasks:
             await asyncio.wait(upload.noise_tasks)
-        if not all(payload.is_complete for payload in upload.payloads.values()):
+        if not upload.is_complete:
             return {}
-        return {query: (upload.charges[query], each.get_content()) for query, each in upload.payloads.items()}
+        if not all(map(self._log.payloads.has_file, upload.files.values())):
+            self.discard_upload(request.upload.reading_id)
+            return {}
+        contents = {query: payload.get_content() for query, payload in upload.payloads.items()} | upload.files
+        return {query: (upload.charges[query], content) for query, content in contents.items()}
 
     def discard_upload(self, reading_id: bytes) -> None:
-        upload = self._uploads.pop(reading_id, None)
-        if upload is not None and upload.expiry_timer is not None:
-            upload.expiry_timer.cancel()
+        """Its files are deleted like any others that no entry names."""
+        if (upload := self._uploads.pop(reading_id, None)) is not None:
+            for handle in (upload.expiry_timer, upload.storage_task):
+                if handle is not None:
+                    handle.cancel()
+            upload.file_holds.close()
+
+    def _require_capacity(self, size_bytes: int, now: float) -> None:
+        """Discard abandoned uploads, the oldest first, until a further one fits."""
+        abandoned_ids = [
+            reading_id for reading_id, upload in self._uploads.items() if upload.is_abandoned(now)
+        ]
+        while (
+            len(self._uploads) >= MAX_UPLOAD_COUNT
+            or size_bytes + sum(upload.buffered_bytes for upload in self._uploads.values())
+            > MAX_BUFFERED_BYTES
+        ):
+            if not abandoned_ids:
+                raise UnavailableError("the gate is receiving too many other totals; nothing was charged")
+            self.discard_upload(abandoned_ids.pop(0))
 
     def _finish_task(self, reading_id: bytes, upload: _Upload, task: asyncio.Task[None]) -> None:
         upload.noise_tasks.remove(task)
-        if (task.cancelled() or task.exception()) and self._uploads.get(reading_id) is upload:
+        has_failed = task.cancelled() or task.exception()
+        if self._uploads.get(reading_id) is not upload:
+            return
+        if has_failed:
             self.discard_upload(reading_id)
+        elif not upload.noise_tasks and upload.is_complete and task.get_loop().time() < upload.send_time:
+            upload.storage_task = asyncio.create_task(self._store_payloads(upload))
+
+    async def _store_payloads(self, upload: _Upload) -> None:
+        """After an error the payloads stay in memory, and the release request repeats the steps."""
+        contents: dict[str, memoryview | PayloadFile] = {
+            query: payload.get_content()
+            for query, payload in upload.payloads.items()
+            if is_stored_as_file(self._log.store.state, upload.charges[query])
+        }
+        with contextlib.suppress(EgressGateError, OSError):  # The store's `write_failure` stops the node.
+            if files := await store_files(self._log, contents, upload.file_holds):
+                upload.files = files
+                for query in files:
+                    del upload.payloads[query]
+                await self._log.replicate_files(list(files.values()))
 
     def _renew_upload(self, reading_id: bytes) -> _Upload | None:
         if (upload := self._uploads.get(reading_id)) is not None:
             if upload.expiry_timer is not None:
                 upload.expiry_timer.cancel()
-            upload.expiry_timer = asyncio.get_running_loop().call_later(
-                IDLE_TIMEOUT_SECONDS, self.discard_upload, reading_id
+            loop = asyncio.get_running_loop()
+            upload.request_time = loop.time()
+            upload.expiry_timer = loop.call_at(
+                max(loop.time(), upload.send_time) + IDLE_TIMEOUT_SECONDS, self.discard_upload, reading_id
             )
         return upload
-
-
-def _add_noise(blocks: list[tuple[_Block, memoryview]]) -> None:
-    for block, totals in blocks:
-        block.payload.add_block(block.block_index, totals)

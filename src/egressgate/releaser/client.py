@@ -77,7 +77,7 @@ from egressgate.transport.config import load_config
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_PREPARATION_LEAD_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _MAX_PLAN_ATTEMPT_COUNT = 3
@@ -142,6 +142,7 @@ class ReleaseClient:
         serials = self._load_serials()
         gate = VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
         self._confirmation = RosterConfirmation(gate, self._random)
+        self._prepared_senders: dict[datetime.date, TotalsSender] = {}
         return gate
 
     def _get_gate(self) -> VouchedGroupClient:
@@ -402,6 +403,27 @@ class ReleaseClient:
             path = get_manual_days_file(self.config)
             await asyncio.to_thread(record_first_release, path, report.window, attempt_id, min(releases))
 
+    async def prepare_totals(
+        self, encoded_plan: bytes, payloads: Mapping[str, bytes], window: datetime.date, lead_seconds: float
+    ) -> None:
+        """Let the gate noise and replicate totals of over 128 KiB now. Nothing is logged or charged.
+
+        A `submit_totals` of the same objects, up to `lead_seconds` later, then need not send them. It does
+        whatever a failure or a cancellation here has left undone. The vendor sees the time of this call.
+        """
+        _check_window(window)
+        if not 0 < lead_seconds <= MAX_PREPARATION_LEAD_SECONDS:
+            raise InputError(
+                f"lead_seconds must be over 0 and up to {MAX_PREPARATION_LEAD_SECONDS:g}, not {lead_seconds}"
+            )
+        sender = self._prepared_senders[window] = self._create_sender(payloads)
+        await sender.prepare_release(window, compute_digest(encoded_plan), lead_seconds)
+
+    def _create_sender(self, payloads: Mapping[str, bytes]) -> TotalsSender:
+        return TotalsSender(
+            self._get_gate(), dict(payloads), self._random, self._confirmation.renew_if_expired
+        )
+
     async def submit_totals(
         self,
         encoded_plan: bytes,
@@ -539,9 +561,9 @@ class ReleaseClient:
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", "lost", "unconfirmed", request.wait_for)
-        sender = TotalsSender(
-            self._get_gate(), request.totals, self._random, self._confirmation.renew_if_expired
-        )
+        sender = self._prepared_senders.pop(request.window, None)
+        if sender is None or not sender.has_totals(request.totals):
+            sender = self._create_sender(request.totals)
         first_deadline = deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.

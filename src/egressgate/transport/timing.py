@@ -79,6 +79,11 @@ STALE_RATE_SECONDS = 5.0
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.
 STALLED_UPLOAD_SECONDS = 5.0
+# `releaser serve` uploads large totals this long before its send time. That covers the largest plan's totals
+# at 200 Mbit/s, or its files at 50 Mbit/s between replicas. A change of the register in it applies next time.
+PREPARATION_LEAD_SECONDS = 60.0
+# A follower keeps a file that no entry names for 600 s, which must outlast this and the release request.
+MAX_PREPARATION_LEAD_SECONDS = 300.0
 # A state process asks each worker for its metrics this often, which also shows that the worker runs.
 WORKER_CHECK_INTERVAL_SECONDS = 0.5
 # A worker that is silent for this long is replaced. That repeats its uploads, so a slow one must not count.

@@ -28,6 +28,7 @@ from egressgate.privacy.payload import encode_grid_values
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import ReleaseReport
+from egressgate.releaser.sending.totals_sender import needs_chunks
 from egressgate.storage.files import write_file
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
@@ -111,6 +112,8 @@ class SiteClients:
         for query, payload in totals.items():
             self._deployment.submitted_totals[window.isoformat(), query].append(payload)
         wait_for = wait_for or self._random.choice(("logged", "delivered"))
+        if needs_chunks(totals) and self._random.random() < 0.5:
+            await self._prepare_totals(totals, window, timeout_seconds)
         report = await self._releaser.submit_totals(
             PLAN, totals, window, wait_for=wait_for, timeout_seconds=timeout_seconds
         )
@@ -122,6 +125,19 @@ class SiteClients:
                 self._history.releases[self.site.name].append((release.index, release.payload_sha256))
                 self._acknowledged_size = max(self._acknowledged_size, release.index + 1)
         return report
+
+    async def _prepare_totals(
+        self, totals: dict[str, bytes], window: datetime.date, lead_seconds: float
+    ) -> None:
+        """Sometimes the day changes afterwards, and then the prepared totals must never leave."""
+        if has_changed := self._random.random() < 0.25:
+            totals = {query: encode_grid_values([2**41] * (len(data) // 8)) for query, data in totals.items()}
+        lead_seconds *= self._random.choice((0.01, 0.1, 1))
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(lead_seconds):
+                await self._releaser.prepare_totals(PLAN, totals, window, lead_seconds)
+                self._history.counts["abandoned preparations" if has_changed else "preparations"] += 1
+                await asyncio.sleep(lead_seconds)
 
     async def release_random_window(self) -> None:
         window = self.get_today() - datetime.timedelta(days=self._random.choice((0, 0, 1, 2, 9, 20)))

@@ -12,6 +12,7 @@ from egressgate.ledger.payload_file import compute_chunk_digests
 from egressgate.privacy.noise import NoisedPayload
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.file_barrier import FileBarrier
+from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.shard import file_quorum
 from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.file_quorum import select_sizes
@@ -39,6 +40,7 @@ CHECK_BY_MUTATION = {
     "merge-skips-later-withdrawal": "merged-after-withdrawal",
     "totals-stored-in-a-file": "totals-on-disk",
     "uncommitted-file-deleted": "logged-file-deleted",
+    "prepared-totals-of-another-reading": "P1-not-noised",
     "upload-not-noised": "totals-on-disk",
     "upload-draw-used-twice": "P2-noise-used-twice",
 }
@@ -113,6 +115,7 @@ MUTATIONS.add_mutation("upload-not-noised", (totals_uploads, "NoisedPayload", cr
 MUTATIONS.add_mutation(
     "upload-draw-used-twice", (totals_uploads, "NoisedPayload", create_payload_with_repeated_noise)
 )
+MUTATIONS.add_mutation("prepared-totals-of-another-reading", (TotalsSender, "has_totals", lambda *_: True))
 MUTATIONS.add_mutation("directory-not-synced", (FakeDirectory, "sync_names", skip_call))
 MUTATIONS.add_mutation(
     "files-not-checked-at-start", (RaftDriver, "check_files", check_files_only_after_start)

@@ -28,6 +28,7 @@ from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.timing import STALLED_UPLOAD_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.support.policy_version import FixedVersionClient
 from tests.unit.gate.site import list_statuses
@@ -274,3 +275,18 @@ async def test_file_is_not_served_before_its_entry_is_witnessed(site):
     request = ReleaseChunksRequest(generation=0, index=leaf.leaf_index, start=0, end=1)
     with pytest.raises(UnavailableError, match="no witnessed entry"):
         await site.call_member(leader, "releaser", READ_RELEASE_CHUNKS, request)
+
+
+@simulate_wide_site
+async def test_abandoned_uploads_delay_the_next_one_only_until_they_are_stalled(site):
+    with mock.patch("egressgate.gate.totals_uploads.MAX_BUFFERED_BYTES", 2 * PAYLOAD_SIZE_BYTES + 16):
+        active_upload, start_seconds = ManualUpload(site, b"a" * 16), get_loop_seconds()
+        await active_upload.open(age_days=1)
+        await ManualUpload(site, b"b" * 16).open()
+        release, _ = start_upload(site)
+        while not release.done():
+            assert await active_upload.send_range(0, 1)
+            await asyncio.sleep(1)
+    assert list_statuses((await release).outcomes) == ["delivered"] * 2
+    assert get_loop_seconds() - start_seconds < STALLED_UPLOAD_SECONDS + 2
+    assert list(site.find_leader().program._uploads._uploads) == [b"a" * 16]

@@ -1,9 +1,9 @@
 """Releases each completed day at a fixed time, so that no row decides whether or when a release leaves.
 
-Reading starts one lead time, half a retry interval, before a send time, and the totals wait in memory. A row
-that cannot be used is skipped and counted. A day is held back if it lacks a manifest or differs from it, if a
-file is malformed, or if its files change before the send time. The gate's ledger says which days are
-released.
+Reading starts one lead time, half a retry interval, before a send time. Large totals go to the gate at a
+fixed time before it, and the others wait in memory. A row that cannot be used is skipped and counted. A day
+is held back if it lacks a manifest or differs from it, if a file is malformed, or if its files change before
+the send time. The gate's ledger says which days are released.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from egressgate.ledger.cadence import is_due
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.waiting import open_task_scope
 from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
@@ -45,6 +46,7 @@ from egressgate.releaser.sending.past_days import (
 )
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
+from egressgate.releaser.sending.totals_sender import needs_chunks
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
 from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.file_names import redact_partition_values
@@ -52,6 +54,7 @@ from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sources.table_paths import find_table_name
 from egressgate.releaser.totals import compute_totals_in_thread
+from egressgate.transport.timing import PREPARATION_LEAD_SECONDS
 
 _FINAL_POLICY_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _FINAL_LISTING_LEAD_SECONDS = 5.0
@@ -232,28 +235,59 @@ class Scheduler:
                 "raise retry_interval_seconds",
                 self._lead_seconds,
             )
-        return await self._wait_for_send_time(client, ledger, days)
+        upload_lead_seconds = 0.0
+        if any(needs_chunks(day.totals.payloads) for day in days):
+            upload_lead_seconds = min(PREPARATION_LEAD_SECONDS, self._lead_seconds / 3)
+        send_time_seconds = self._find_send_time(self._get_time_seconds() + upload_lead_seconds)
+        with open_task_scope() as spawn:
+            if upload_lead_seconds:
+                spawn(self._upload_days_forever(client, days, send_time_seconds, upload_lead_seconds))
+            return await self._wait_for_send_time(
+                client, ledger, days, send_time_seconds, upload_lead_seconds
+            )
+
+    async def _upload_days_forever(
+        self, client: ReleaseClient, days: list[_PreparedDay], send_time_seconds: int, lead_seconds: float
+    ) -> None:
+        """Start `lead_seconds` before each send time. The vendor sees the roster's proof at that time."""
+        while True:
+            await self._sleep_until(send_time_seconds - lead_seconds)
+            for day in list(days):
+                if 0 < (seconds := send_time_seconds - self._get_time_seconds()) <= lead_seconds:
+                    try:
+                        await client.prepare_totals(
+                            day.encoded_plan, day.totals.payloads, day.window, seconds
+                        )
+                    except EgressGateError as error:
+                        logger.info("the totals of window %s follow at the send time: %s", day.window, error)
+            send_time_seconds = self._find_send_time(self._get_time_seconds() + lead_seconds)
 
     async def _wait_for_send_time(
-        self, client: ReleaseClient, ledger: SiteLedger, days: list[_PreparedDay]
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        days: list[_PreparedDay],
+        send_time_seconds: int,
+        upload_lead_seconds: float,
     ) -> tuple[SiteLedger, list[_PreparedDay]]:
         """Return, at a send time, the last ledger and the days whose files are still those that were read.
 
         After slow reading or listing, that is a later send time, never the moment at which either ended.
-        Whatever depends on the rows, logging included, comes before it.
+        Whatever depends on the rows, logging included, comes before it. `days` is updated in place.
         """
         listing_lead_seconds = min(_FINAL_LISTING_LEAD_SECONDS, self._lead_seconds / 4)
         policy_lead_seconds = min(_FINAL_POLICY_LEAD_SECONDS, listing_lead_seconds / 2)
         listing_seconds = sum(day.listing_seconds for day in days)
-        send_time_seconds = self._find_send_time(self._get_time_seconds())
         while True:
             listing_time_seconds = send_time_seconds - listing_lead_seconds - 2 * listing_seconds
             refresh_lead_seconds = listing_lead_seconds + 2 * sum(day.read_seconds for day in days)
-            await self._sleep_until(listing_time_seconds - refresh_lead_seconds)
-            await self._refresh_days(client, ledger, days, listing_time_seconds)
+            refresh_deadline_seconds = min(listing_time_seconds, send_time_seconds - upload_lead_seconds)
+            await self._sleep_until(refresh_deadline_seconds - refresh_lead_seconds)
+            await self._refresh_days(client, ledger, days, refresh_deadline_seconds)
             await self._sleep_until(listing_time_seconds)
             start_seconds = asyncio.get_running_loop().time()
-            if not (days := [day for day in days if await self._is_unchanged(client, ledger, day)]):
+            days[:] = [day for day in days if await self._is_unchanged(client, ledger, day)]
+            if not days:
                 return ledger, []
             listing_seconds = asyncio.get_running_loop().time() - start_seconds
             is_on_time = self._get_time_seconds() < send_time_seconds - policy_lead_seconds
@@ -263,7 +297,7 @@ class Scheduler:
                 self.metrics.day_counts["waiting"] += len(days)
                 logger.warning("the owner paused releases, so the totals that were read are dropped")
                 return ledger, []
-            days = [day for day in days if not is_settled(ledger, day.window)]
+            days[:] = [day for day in days if not is_settled(ledger, day.window)]
             # An owner can pause, delete files or units and resume, so both are checked after any command.
             if ledger.next_sequence != previous_sequence:
                 await self._reread_days(client, ledger, days, self._has_new_register)

@@ -2,15 +2,16 @@
 
 import asyncio
 import contextlib
+import datetime
 import hashlib
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from egressgate.api.gate import RELEASE, ReleaseReply, ReleaseRequest, TotalsUpload
-from egressgate.api.gate_files import UPLOAD_TOTALS, TotalsChunks
+from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS, PreparationRequest, TotalsChunks
 from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import FormatError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.payload_file import count_chunks
@@ -27,43 +28,65 @@ class _TotalsContent(NamedTuple):
     sha256: str  # It only seeds the backoff.
 
 
+def needs_chunks(totals: Mapping[str, bytes]) -> bool:
+    return sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
+
+
 class TotalsSender:
     def __init__(
         self,
         gate: VouchedGroupClient,
         totals: dict[str, bytes],
         random_source: random.Random,
-        prepare_upload: Callable[[float], Awaitable[None]] | None = None,
+        confirm_roster: Callable[[float], Awaitable[None]] = lambda _: asyncio.sleep(0),
     ) -> None:
-        """`prepare_upload` gets a timeout in seconds, and raises if the totals must not be sent."""
+        """`confirm_roster` gets a timeout in seconds, and raises if the totals must not be sent."""
         self.upload_seconds = 0.0  # Of the completed uploads, which do not count towards a timeout.
         self._gate = gate
-        self._prepare_upload = prepare_upload
+        self._confirm_roster = confirm_roster
+        self._has_early_upload = False  # Until the proof that precedes its release request.
         self._totals = totals
-        self._random = random_source
-        self._is_chunked = sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
         self._upload: TotalsUpload | None = None
+        if needs_chunks(totals):
+            sizes_bytes = {query: len(data) for query, data in totals.items()}
+            self._upload = TotalsUpload(reading_id=random_source.randbytes(16), sizes_bytes=sizes_bytes)
+
+    def has_totals(self, totals: Mapping[str, bytes]) -> bool:
+        """Return whether `totals` are this reading's own objects."""
+        return totals.keys() == self._totals.keys() and all(
+            data is self._totals[query] for query, data in totals.items()
+        )
+
+    async def prepare_release(self, window: datetime.date, plan_sha256: str, lead_seconds: float) -> None:
+        """Upload the totals once, for a `release_in_chunks` that follows after `lead_seconds`."""
+        if self._upload is None:
+            return
+        request = PreparationRequest(
+            window=window, plan_sha256=plan_sha256, upload=self._upload, lead_seconds=lead_seconds
+        )
+        if (await self._gate.call(PREPARE_RELEASE, request, lead_seconds)).needs_totals:
+            await self._confirm_roster(lead_seconds)
+            self._has_early_upload = True
+            await self._upload_totals(self._upload, lead_seconds)
 
     async def release_in_chunks(self, request: ReleaseRequest, deadline: float) -> ReleaseReply | None:
         """Upload the totals only if the leader needs them. Return None if `request` must carry them."""
-        if not self._is_chunked:
+        if self._upload is None:
             return None
-        sizes_bytes = {query: len(data) for query, data in self._totals.items()}
-        self._upload = self._upload or TotalsUpload(
-            reading_id=self._random.randbytes(16), sizes_bytes=sizes_bytes
-        )
         loop, request = (
             asyncio.get_running_loop(),
             replace(request, totals=dict.fromkeys(request.totals, b"")),
         )
+        if self._has_early_upload:  # The proof also checks the leader's clock, which misses a suspension.
+            await self._confirm_roster(deadline - loop.time())
+            self._has_early_upload = False
         for _ in range(MAX_COPY_COUNT):
             try:
                 with contextlib.suppress(NotFoundError):
                     return await self._gate.call(
                         RELEASE, replace(request, upload=self._upload), deadline - loop.time()
                     )
-                if self._prepare_upload is not None:
-                    await self._prepare_upload(deadline - loop.time())
+                await self._confirm_roster(deadline - loop.time())
                 start_time = loop.time()
                 await self._upload_totals(self._upload, deadline - start_time)
             except (FormatError, InputError) as error:
