@@ -27,6 +27,15 @@ def test_status_shows_arrivals_and_explains_each_site_without_the_window(create_
         "not-joined": 3
     }
 
+    site = status["sites"][0]
+    audited_budget = cluster.run_as("auditor", "audit")["budget"]
+    assert {name: site["budget"][name] for name in audited_budget} == audited_budget
+    page_file = cluster.directory / "fleet.html"
+    status = cluster.run_as("operator", "fleet", "status", "--since-merge", "--html", page_file)
+    assert status["sites"][2]["window_states"] == {"2030-02-14": "delivered", "2030-02-15": "missing"}
+    assert status["window_counts"]["2030-02-15"] == status["counts"]
+    assert "site-0002 is missing" in page_file.read_text()
+
     (cluster.directory / "vendor/registry/site-0001.enrolment").unlink()
     result = run_cli("fleet", "status", "--config", cluster.operator_config)
     assert "Arrivals (UTC): p50 2030-02-16 02:" in result.stdout

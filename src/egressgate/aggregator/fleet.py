@@ -23,7 +23,7 @@ from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.window_statuses import fetch_site_windows
+from egressgate.aggregator.window_statuses import SiteWindow, fetch_site_windows, fetch_window_states
 from egressgate.api import vendor
 from egressgate.api.targeted_proposals import TargetedProposal
 from egressgate.errors import (
@@ -43,13 +43,17 @@ from egressgate.transport.group_client import ShardClient
 
 LATEST_SITE_COUNT = 5
 _FINAL_STATES = ("delivered", "erased")  # No later entry adds a payload to the window.
+_CONVERTED_FIELDS = ("state", "file_refusal", "base_versions", "outlook")  # Of a `WindowStatus`.
+INCOMPLETE_STATES = ("missing", "partial", "behind")
+
+SiteState = vendor.WindowState | Literal["unknown", "behind"]
 
 
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     shard: str
     # "unknown" if the mirror cannot be read, and "behind" if it lacks entries that are known to exist.
-    state: vendor.WindowState | Literal["unknown", "behind"]
+    state: SiteState
     delivered_count: int = 0
     query_count: int = 0
     plan_sha256: str | None = None
@@ -72,6 +76,15 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     # If no query was due for the requested window: the Sunday before it, which the other fields describe.
     window: datetime.date | msgspec.UnsetType = msgspec.UNSET
     late_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Weekly ones that this Sunday still lacks.
+    # If the window is incomplete: the time from which it is late.
+    due_time: int | msgspec.UnsetType = msgspec.UNSET
+    # These describe the present, whatever the window.
+    is_late: bool = False  # `due_time` has passed, or there are `late_queries`.
+    is_paused: bool = False
+    base_version: int | None = None  # The highest that a release of `last_window` names.
+    budget: vendor.SiteBudget | None = None
+    # With a `first_window`: the state of each window from then on for which a query was due, oldest first.
+    window_states: dict[datetime.date, SiteState] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ArrivalSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -97,8 +110,13 @@ def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
     return ArrivalSummary(p50_time=p50_time, p99_time=p99_time, latest_sites=latest_sites)
 
 
-async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
-    """Return each enrolled site's state for `window`. It needs only the shards to answer."""
+async def fetch_fleet_status(
+    session: Session, window: datetime.date, *, first_window: datetime.date | None = None
+) -> list[FleetSite]:
+    """Return each enrolled site's state for `window`. It needs only the shards to answer.
+
+    With `first_window`, each site also has the `window_states` from that window to `window`.
+    """
     enrolments, location_errors, *_ = await locate_sites(session)
     history = None
     with contextlib.suppress(UnavailableError, TimeoutError):
@@ -122,40 +140,37 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
             await head_reader.fetch_heads(reads)
             origins = [read.enrolment.origin for read in reads]
             site_windows = await fetch_site_windows(session, mirror, origins, window)
-            # A restore between the two requests would make a delivered window appear incomplete.
+            window_states = (
+                await fetch_window_states(session, mirror, origins, first_window, window)
+                if first_window
+                else [{} for _ in origins]
+            )
+            # A restore between the requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
                 [
                     read
-                    for read, site_window in zip(reads, site_windows, strict=True)
-                    if site_window.status.state not in _FINAL_STATES
+                    for read, site_window, states in zip(reads, site_windows, window_states, strict=True)
+                    if not {site_window.status.state, *states.values()}.issubset(_FINAL_STATES)
                 ]
             )
             sites = []
-            for read, (status_window, status, late_queries) in zip(reads, site_windows, strict=True):
-                fields = asdict(status)
-                file_refusal = fields.pop("file_refusal") or None
-                versions = fields.pop("base_versions") or ()
-                site = FleetSite(
-                    site=read.enrolment.site,
-                    shard=mirror.shard,
-                    undelivered_count=read.undelivered_count,
-                    unavailable_reason=read.unavailable_reason or file_refusal,
-                    window=msgspec.UNSET if status_window == window else status_window,
-                    late_queries=late_queries or msgspec.UNSET,
-                    **fields,
-                )
+            for read, site_window, states in zip(reads, site_windows, window_states, strict=True):
+                site = _build_site(read, mirror, window, site_window)
                 if site.state == "removed":
                     removed_sites.add(site.site)
-                elif read.unavailable_reason is not None and read.roster is None:
-                    site = replace(site, state="unknown", undelivered_count=0)
-                elif read.is_behind and site.state not in _FINAL_STATES:
-                    site = replace(site, state="behind")
+                if first_window:
+                    site = replace(
+                        site,
+                        window_states={day: _qualify_state(read, state) for day, state in states.items()},
+                    )
                 if history is not None:
-                    unknown = [version for version in versions if version > len(history.versions)]
+                    versions = site_window.status.base_versions or ()
                     site = replace(
                         site,
                         is_checked=has_positions and read.witnessed.is_conclusive,
-                        unknown_base_versions=unknown,
+                        unknown_base_versions=[
+                            version for version in versions if version > len(history.versions)
+                        ],
                     )
                 sites.append(site)
         except UnavailableError:
@@ -172,11 +187,46 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         )
     )
     return [
-        replace(site, state="removed", unavailable_reason=None, late_queries=msgspec.UNSET)
-        if site.site in removed_sites
-        else site
+        _mark_removed(site) if site.site in removed_sites else site
         for site in sorted((site for batch in batches for site in batch), key=lambda site: site.site)
     ]
+
+
+def _build_site(read: SiteRead, mirror: Mirror, window: datetime.date, site_window: SiteWindow) -> FleetSite:
+    status_window, status, late_queries = site_window
+    state = _qualify_state(read, status.state)
+    site = FleetSite(
+        site=read.enrolment.site,
+        shard=mirror.shard,
+        state=state,
+        undelivered_count=0 if state == "unknown" else read.undelivered_count,
+        unavailable_reason=read.unavailable_reason or status.file_refusal or None,
+        window=msgspec.UNSET if status_window == window else status_window,
+        late_queries=late_queries or msgspec.UNSET,
+        is_late=bool(late_queries),
+        **{name: value for name, value in asdict(status).items() if name not in _CONVERTED_FIELDS},
+    )
+    if not (outlook := status.outlook):
+        return replace(site, is_late=site.is_late or state in INCOMPLETE_STATES)
+    if state in INCOMPLETE_STATES:
+        site = replace(site, due_time=outlook.due_time, is_late=site.is_late or outlook.is_past_due)
+    return replace(
+        site, is_paused=outlook.is_paused, base_version=outlook.base_version, budget=outlook.budget
+    )
+
+
+def _qualify_state(read: SiteRead, state: vendor.WindowState) -> SiteState:
+    """Return `state`, unless the mirror that shows it is unreadable or lacks entries."""
+    if state == "removed":
+        return state
+    if read.unavailable_reason is not None and read.roster is None:
+        return "unknown"
+    return "behind" if read.is_behind and state not in _FINAL_STATES else state
+
+
+def _mark_removed(site: FleetSite) -> FleetSite:
+    unset_fields = dict.fromkeys(("late_queries", "due_time", "window_states"), msgspec.UNSET)
+    return replace(site, state="removed", unavailable_reason=None, is_late=False, budget=None, **unset_fields)
 
 
 async def _load_proven_positions(session: Session, history: History, reads: Iterable[SiteRead]) -> bool:

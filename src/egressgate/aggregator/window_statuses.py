@@ -29,7 +29,7 @@ async def fetch_site_windows(
     session: Session, mirror: Mirror, origins: Sequence[str], window: datetime.date
 ) -> list[SiteWindow]:
     """Return an item for each of `origins`. A missed weekly release shows until the next one is due."""
-    statuses = await _fetch_statuses(session, mirror, origins, window, session.shard_timeout_seconds)
+    statuses = await _fetch_statuses(session, mirror, origins, window, has_outlooks=True)
     sites = {origin: SiteWindow(window, status, []) for origin, status in zip(origins, statuses, strict=True)}
     if (sunday := find_last_sunday(window)) != window:
         await _add_last_sunday(session, mirror, sites, sunday)
@@ -37,14 +37,46 @@ async def fetch_site_windows(
     return [sites[origin] for origin in origins]
 
 
+async def fetch_window_states(
+    session: Session,
+    mirror: Mirror,
+    origins: Sequence[str],
+    first_window: datetime.date,
+    last_window: datetime.date,
+) -> list[dict[datetime.date, vendor.WindowState]]:
+    """Return, for each of `origins`, the state of each window in that range for which a query was due."""
+    states: dict[str, dict[datetime.date, vendor.WindowState]] = {origin: {} for origin in origins}
+    joined_origins, window = list(origins), last_window
+    while joined_origins and window >= first_window:
+        statuses = await _fetch_statuses(session, mirror, joined_origins, window)
+        for origin, status in zip(list(joined_origins), statuses, strict=True):
+            if status.state in ("not-joined", "removed"):  # So is each earlier window.
+                joined_origins.remove(origin)
+            elif _has_due_query(status):
+                states[origin][window] = status.state
+        window -= datetime.timedelta(days=1)
+    return [dict(reversed(states[origin].items())) for origin in origins]
+
+
+def _has_due_query(status: vendor.WindowStatus) -> bool:
+    return status.query_count > 0 or status.state != "delivered"
+
+
 async def _fetch_statuses(
-    session: Session, mirror: Mirror, origins: Sequence[str], window: datetime.date, timeout_seconds: float
+    session: Session,
+    mirror: Mirror,
+    origins: Sequence[str],
+    window: datetime.date,
+    timeout_seconds: float | None = None,
+    *,
+    has_outlooks: bool = False,
 ) -> list[vendor.WindowStatus]:
     call = Call(vendor.READ_WINDOW_STATUS, vendor.StatusRequest(origins=list(origins), window=window), None)
-    headers = dict.fromkeys((vendor.LOG_FORMATS_HEADER, vendor.NEXT_PLANS_HEADER), "1")
+    names = [vendor.LOG_FORMATS_HEADER, vendor.NEXT_PLANS_HEADER, *[vendor.OUTLOOKS_HEADER] * has_outlooks]
+    headers = dict.fromkeys(names, "1")
     call.request = replace(call.request, headers={**call.request.headers, **headers})
     group = ShardClient(session.http, session.get_shard_urls(mirror))
-    return (await group.send_call(call, timeout_seconds)).sites
+    return (await group.send_call(call, timeout_seconds or session.shard_timeout_seconds)).sites
 
 
 async def _add_last_sunday(
@@ -57,20 +89,17 @@ async def _add_last_sunday(
     plans = await asyncio.gather(*(fetch_plan(session, mirror, digest) for digest in digests))
     weekly_names: dict[str | None, list[str]] = dict(zip(digests, map(list_weekly_names, plans), strict=True))
 
-    def has_due_query(status: vendor.WindowStatus) -> bool:
-        return status.query_count > 0 or status.state != "delivered"
-
     origins = [
         origin
         for origin in origins
-        if weekly_names.get(sites[origin].status.plan_sha256) or not has_due_query(sites[origin].status)
+        if weekly_names.get(sites[origin].status.plan_sha256) or not _has_due_query(sites[origin].status)
     ]
     if not origins:
         return
-    sunday_statuses = await _fetch_statuses(session, mirror, origins, sunday, session.shard_timeout_seconds)
+    sunday_statuses = await _fetch_statuses(session, mirror, origins, sunday, has_outlooks=True)
     for origin, status in zip(origins, sunday_statuses, strict=True):
         site = sites[origin]
-        if not has_due_query(site.status) and status.state != "not-joined":  # It has joined since.
+        if not _has_due_query(site.status) and status.state != "not-joined":  # It has joined since.
             site = site._replace(window=sunday, status=status)
         if status.state in ("missing", "partial"):
             lacking_names = {*status.missing_queries, *(status.outstanding_queries or ())}

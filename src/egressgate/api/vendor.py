@@ -19,6 +19,7 @@ from egressgate.api.log import (
 from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.usage_evidence import UsageEvidence
+from egressgate.ledger.budget_forecast import Budget
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
 from egressgate.ledger.entries import ModelVersion
@@ -35,6 +36,8 @@ OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
 # In `READ_WINDOW_STATUS`: the operator asks for `next_plan_sha256`.
 NEXT_PLANS_HEADER = "egressgate-next-plans"
+# In `READ_WINDOW_STATUS`: the operator asks for `outlook`, which an operator of 0.6.0 would reject.
+OUTLOOKS_HEADER = "egressgate-outlooks"
 # Without these, a shard of 0.6.0 omits fields from `READ_WINDOW_STATUS` and `READ_SITE_LOGS`.
 LOG_FORMATS_HEADER = "egressgate-log-formats"
 FILE_COPIES_HEADER = "egressgate-file-copies"
@@ -130,6 +133,24 @@ class MirrorConflict(Message, frozen=True, kw_only=True):
     mirror_checkpoint: str
 
 
+class SiteBudget(Budget, frozen=True, kw_only=True):
+    """The forecast of the site's audit, for the period that is open now."""
+
+    epsilon: float
+    epsilon_spent: float
+    delta: float
+    renews_on: datetime.date
+    lifetime_exhausted_on: datetime.date | None  # The first day whose run the lifetime cap refuses.
+
+
+class SiteOutlook(Message, frozen=True, kw_only=True):
+    is_paused: bool
+    due_time: int  # From then on, a release of the window is late.
+    is_past_due: bool
+    base_version: int | None  # The highest that a release of the newest released window names.
+    budget: SiteBudget | None
+
+
 class WindowStatus(Message, frozen=True, kw_only=True):
     delivered_count: int = 0  # Releases of the window.
     query_count: int = 0  # In the window's plan.
@@ -148,6 +169,7 @@ class WindowStatus(Message, frozen=True, kw_only=True):
     next_plan_sha256: str | msgspec.UnsetType = msgspec.UNSET  # Of a plan that awaits the next period.
     base_versions: list[int] | msgspec.UnsetType = msgspec.UNSET  # Those that the window's releases name.
     erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
+    outlook: SiteOutlook | msgspec.UnsetType = msgspec.UNSET
 
 
 class WindowStatuses(Message, frozen=True, kw_only=True):

@@ -3,10 +3,11 @@
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.reports import formatting
 from egressgate.audit.reports.erasure_rows import describe_erasure, describe_statement
-from egressgate.audit.reports.formatting import format_count, format_epsilon, format_size, format_time
+from egressgate.audit.reports.formatting import format_count, format_size, format_time
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow
 from egressgate.cli.common import escape_text, format_table
+from egressgate.privacy.accounting import format_epsilon
 from egressgate.privacy.encodings import compute_payload_size
 from egressgate.privacy.payload import decode_first_values
 

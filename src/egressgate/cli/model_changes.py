@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from egressgate.aggregator.fleet_report import describe_unchecked_sites
 from egressgate.aggregator.results import MergePreview, VersionResult
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.audit_options import write_output_file
@@ -17,7 +18,6 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
-from egressgate.cli.fleet import warn_unchecked_sites
 from egressgate.cli.model_options import QueryOption, QueryPlanOption, read_query_plan
 from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.cli.progress import display_progress
@@ -267,7 +267,8 @@ def _print_warnings(result: VersionResult | MergePreview) -> None:
         print_progress("warning: which sites this version deferred is unknown; `model show` lists its ranges")
     for site, reason in (result.deferred_sites or {}).items():
         print_progress(f"warning: {site} waits for the next version: {reason}")
-    warn_unchecked_sites(result.unchecked_sites or [])
+    if result.unchecked_sites:
+        print_progress(f"warning: {describe_unchecked_sites(result.unchecked_sites)}")
 
 
 def _list_details(result: VersionResult | MergePreview) -> list[str]:

@@ -64,6 +64,10 @@ def compute_epsilon(rho: int, delta: str) -> float:
     return max(0.0, real_rho * (1 + alpha_excess) + log_term / alpha_excess - math.log1p(1 / alpha_excess))
 
 
+def format_epsilon(epsilon: float) -> str:
+    return f"{epsilon:,.0f}" if epsilon >= 999 else f"{epsilon:.3g}"
+
+
 def allocate_charges(plan: Plan, rho_cap: int, runs_per_period: int) -> dict[str, int]:
     """Return each query's charge: its weighted share of one run, rounded down. A share may be 0."""
     if runs_per_period < 1:

@@ -7,15 +7,16 @@ import logging
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.cadence import find_last_sunday, list_weekly_names
-from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.removed_sites import find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
+from egressgate.shard.timing import DELIVERY_GRACE_SECONDS
 
 COUNT_INTERVAL_SECONDS = 300
 # Each site chooses its own send time, so its delivery is due a day after its previous one.
-OVERDUE_SECONDS = 26 * 3600
+OVERDUE_SECONDS = SECONDS_PER_DAY + DELIVERY_GRACE_SECONDS
 _UNEXPLAINED_STATES = ("missing", "partial")
 
 logger = logging.getLogger(__name__)

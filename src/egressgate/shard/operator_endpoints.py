@@ -32,6 +32,7 @@ from egressgate.shard.removed_sites import enforce_removal, find_site_removal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.retention import RetentionClock
 from egressgate.shard.segments import LoggedFile
+from egressgate.shard.site_outlook import build_site_outlook
 from egressgate.shard.site_status import build_window_status
 from egressgate.shard.snapshot import (
     ERASURE_KEY_PREFIX,
@@ -231,6 +232,9 @@ class OperatorEndpoints:
             mirrors = (snapshots.get(origin) or self._store.get_snapshot(origin)).list_site_mirrors()
             if origin in snapshots:
                 status = await build_window_status(self._replica, snapshots[origin], request.window)
+                if mirrors and vendor.OUTLOOKS_HEADER in http_request.headers:
+                    arguments = (snapshots[origin], request.window, status.last_window)
+                    status = replace(status, outlook=await build_site_outlook(self._replica, *arguments))
             else:  # This replica's branch may be dropped, so only the evidence is reported.
                 status = vendor.WindowStatus(state="missing")
             if find_site_removal(self._replica, origin):

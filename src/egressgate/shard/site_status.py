@@ -8,7 +8,7 @@ import asyncio
 import bisect
 import contextlib
 import datetime
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -129,6 +129,14 @@ async def build_window_status(
     )
 
 
+async def find_base_versions(replica: ShardReplica, snapshot: Snapshot, window: datetime.date) -> set[int]:
+    """Return those that the releases of `window` name."""
+    history = _SiteHistory(replica, snapshot.list_site_mirrors(), window)
+    return {
+        entry.base_version async for *_, entry in history.iterate_releases() if entry.base_version is not None
+    }
+
+
 def _list_queries(plan: bytes | None, window: datetime.date) -> list[str]:
     return list_due_names(decode_plan(plan), window) if plan else []
 
@@ -157,6 +165,26 @@ class _SiteHistory:
     async def find_releases(self, snapshot: Snapshot, sizes: Mapping[str, CompleteSizes]) -> _Releases:
         """A release has arrived once a majority holds its payload and every earlier one."""
         releases = _Releases([], {}, [], [], [], set())
+        async for mirror, record, leaf_index, entry in self.iterate_releases():
+            releases.plan_digests.append(entry.plan_sha256)
+            if entry.base_version is not None:
+                releases.base_versions.add(entry.base_version)
+            # A refilled gate also logs the loss of each erased file.
+            if leaf_index in record.omitted_indexes or await self._may_lack_payload(
+                snapshot.key, mirror, record, entry
+            ):
+                releases.erased_queries.append(entry.query)
+            elif entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
+                releases.lost_queries.append(entry.query)
+            elif leaf_index < sizes[mirror.origin].majority:
+                is_copy = await self._was_logged_for_other_shard(mirror, leaf_index)
+                releases.arrival_times[entry.query] = None if is_copy else record.time
+            else:
+                releases.outstanding_queries.append(entry.query)
+        return releases
+
+    async def iterate_releases(self) -> AsyncIterator[tuple[SiteMirror, MirrorLeaves, int, ReleaseEntry]]:
+        """Yield each release of the window, with its mirror, its record and its leaf's index."""
         for mirror in self._mirrors:
             pending = {
                 name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
@@ -167,24 +195,9 @@ class _SiteHistory:
                 for leaf_index, leaf in enumerate(record.leaves[index - record.start :], index):
                     entry = SiteLedger.decode_entry(leaf.entry)
                     if isinstance(entry, ReleaseEntry) and entry.window == self._window:
-                        releases.plan_digests.append(entry.plan_sha256)
-                        if entry.base_version is not None:
-                            releases.base_versions.add(entry.base_version)
-                        # A refilled gate also logs the loss of each erased file.
-                        if leaf_index in record.omitted_indexes or await self._may_lack_payload(
-                            snapshot.key, mirror, record, entry
-                        ):
-                            releases.erased_queries.append(entry.query)
-                        elif entry.file and not snapshot.is_file_needed(mirror.generation, leaf_index):
-                            releases.lost_queries.append(entry.query)
-                        elif leaf_index < sizes[mirror.origin].majority:
-                            is_copy = await self._was_logged_for_other_shard(mirror, leaf_index)
-                            releases.arrival_times[entry.query] = None if is_copy else record.time
-                        else:
-                            releases.outstanding_queries.append(entry.query)
+                        yield mirror, record, leaf_index, entry
                         pending.discard(entry.query)
                 index = record.start + len(record.leaves)
-        return releases
 
     async def _was_logged_for_other_shard(self, mirror: SiteMirror, index: int) -> bool:
         """Return whether the roster in force at leaf `index` names another shard than this one."""

@@ -1,4 +1,4 @@
-"""The timing constants of a shard's payload files. Safety depends on none of them."""
+"""The timing constants of a shard. Safety depends on none of them."""
 
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -15,3 +15,5 @@ STORE_RETRY_SECONDS = 1.0  # The client repeats a failed request for this long, 
 STORE_EXIT_POLL_SECONDS = 0.001
 # Between two removals of a site's erased objects. A paused worker can write one after the first.
 OBJECT_REMOVAL_INTERVAL_SECONDS = 600.0
+# A site's delivery is late once it follows the time of day of its previous one by this much.
+DELIVERY_GRACE_SECONDS = 2 * 3600

@@ -17,7 +17,6 @@ from egressgate.audit.reports.policy_changes import list_plans, list_policy_chan
 from egressgate.audit.reports.release_states import VerifiedRecords, iterate_releases
 from egressgate.audit.reports.report import (
     AuditReport,
-    Budget,
     Lifetime,
     Traffic,
     VersionRow,
@@ -25,13 +24,8 @@ from egressgate.audit.reports.report import (
     convert_to_datetime,
 )
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
-from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import (
-    count_later_daily_runs,
-    count_lifetime_runs,
-    count_remaining_runs,
-    predict_runs,
-)
+from egressgate.ledger.budget_forecast import forecast_budget
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
@@ -106,7 +100,7 @@ def build_summary(
         model_witnessed_at=model_time,
         model_cosigned_at=model_time,
         periods=periods,
-        budget=describe_budget(log),
+        budget=forecast_budget(log.state, _find_next_run_day(log) * SECONDS_PER_DAY),
         lifetime=_compute_lifetime(site, periods),
         payload_file_count=sum(each.file_count for each in records.site.copies.values()),
         payload_size_bytes=sum(period.payload_size_bytes for period in periods),
@@ -160,45 +154,6 @@ def _list_version_rows(
         )
         for usage in list_versions(model)
     ]
-
-
-def describe_budget(log: SiteCopy) -> Budget | None:
-    ledger = log.state
-    if (schedule := ledger.get_schedule()) is None or (period := ledger.period) is None:
-        return None
-    rho_limits = (period.rho_cap - period.rho_spent, ledger.compute_remaining_lifetime_rho())
-    next_run_seconds = _find_next_run_day(log) * SECONDS_PER_DAY
-    runs = predict_runs(ledger, schedule, next_run_seconds)
-    run_counts = count_remaining_runs(ledger, next_run_seconds)
-    cap = min(run_counts, key=run_counts.__getitem__)
-    is_covered = runs.compute_run_day(run_counts[cap]) >= period.end // SECONDS_PER_DAY
-    if (lifetime_run_count := count_lifetime_runs(ledger, next_run_seconds)) == 0:
-        cap, run_counts["lifetime"], is_covered = "lifetime", 0, False
-    has_no_date = is_covered or (run_counts[cap] > 0 and (ledger.is_paused or ledger.is_closed))
-    daily_run_count = (
-        0 if is_covered else count_later_daily_runs(ledger, next_run_seconds, cap, run_counts[cap])
-    )
-    daily_end_seconds = runs.compute_run_day(run_counts[cap] + daily_run_count) * SECONDS_PER_DAY
-    has_daily_date = (
-        daily_run_count > 0 and daily_end_seconds < period.end and not (ledger.is_paused or ledger.is_closed)
-    )
-    return Budget(
-        is_paused=ledger.is_paused,
-        is_closed=ledger.is_closed,
-        rho_remaining=min(rho for rho in rho_limits if rho is not None),
-        rho_per_run=sum(charge.rho for charge in schedule.charges.values()),
-        remaining_run_count=run_counts[cap],
-        payload_cap_bytes=schedule.payload_cap_bytes,
-        privacy_unit=schedule.plan.privacy_unit,
-        exhausted_on=None
-        if has_no_date
-        else convert_to_date(runs.compute_run_day(run_counts[cap]) * SECONDS_PER_DAY),
-        exhausted_cap=None if is_covered else cap,
-        lifetime_run_count=lifetime_run_count,
-        run_cadence=runs.cadence,
-        later_daily_run_count=daily_run_count,
-        daily_exhausted_on=convert_to_date(daily_end_seconds) if has_daily_date else None,
-    )
 
 
 def _find_next_run_day(log: SiteCopy) -> int:

@@ -14,6 +14,7 @@ from egressgate.audit.reports.report import (
     Usage,
 )
 from egressgate.ledger.remaining_runs import CAP_NAMES
+from egressgate.privacy.accounting import format_epsilon
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
     "ok": ("Verified", "Every release is logged, witnessed and within the approved budget."),
@@ -224,10 +225,6 @@ def format_size(size_bytes: int) -> str:
         if size_bytes >= 2**exponent:
             return f"{size_bytes / 2**exponent:,.1f} {unit}"
     return format_count(size_bytes, "byte")
-
-
-def format_epsilon(epsilon: float) -> str:
-    return f"{epsilon:,.0f}" if epsilon >= 999 else f"{epsilon:.3g}"
 
 
 def format_versions(versions: list[int]) -> str:

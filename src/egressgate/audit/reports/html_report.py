@@ -1,10 +1,6 @@
 """The audit report as one self-contained HTML page."""
 
-import base64
-import hashlib
-from importlib import resources
-
-import jinja2
+from collections.abc import Callable
 
 from egressgate.audit.reports import formatting
 from egressgate.audit.reports.advice import group_violations, group_warnings
@@ -14,25 +10,17 @@ from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
 from egressgate.audit.reports.release_table import STATUS_FILTERS, build_release_table
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.ledger.remaining_runs import CAP_NAMES
+from egressgate.pages import render_page
+from egressgate.privacy.accounting import format_epsilon
 
 
 def render_html(report: AuditReport, selection: ReleaseFilter, payloads: PayloadPrefixes) -> str:
     """Return the page. `selection` applies to the releases and their totals, but not to the budget."""
-    directory = resources.files("egressgate.audit.reports") / "templates"
-    style, script = ((directory / name).read_text("utf-8") for name in ("report.css", "report.js"))
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("egressgate.audit.reports"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
-    environment.policies["json.dumps_kwargs"] = {"separators": (",", ":")}
-    environment.filters |= {
+    filters: dict[str, Callable[..., str]] = {
         "time": formatting.format_time,
         "change_time": formatting.format_change_time,
         "size": formatting.format_size,
-        "epsilon": formatting.format_epsilon,
+        "epsilon": format_epsilon,
         "rho": formatting.format_rho,
         "versions": formatting.format_versions,
         "counted": formatting.format_count,
@@ -42,7 +30,10 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
     }
     releases = selection.filter_report(report).releases
     warnings = group_warnings(report)
-    return environment.get_template("report.html").render(
+    return render_page(
+        "egressgate.audit.reports",
+        "report",
+        filters,
         report=report,
         verdict=formatting.describe_verdict(report, len(warnings)),
         violations=group_violations(report),
@@ -70,12 +61,4 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
             if row.supplied_in_version == row.version
         ],
         view_sizes={(view.log, view.name): view.size for view in report.views},
-        style=style,
-        script=script,
-        # The browser runs only this script and style, and loads nothing, whatever a name contains.
-        policy=f"default-src 'none'; style-src {_hash_source(style)}; script-src {_hash_source(script)}",
     )
-
-
-def _hash_source(text: str) -> str:
-    return f"'sha256-{base64.b64encode(hashlib.sha256(text.encode()).digest()).decode()}'"

@@ -10,11 +10,11 @@ import msgspec
 from egressgate.audit.checks.erasures import ErasureStatus
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
+from egressgate.ledger.budget_forecast import Budget
 from egressgate.ledger.erasure import ErasedWindows
-from egressgate.ledger.remaining_runs import Cap
 from egressgate.ledger.roster import MAX_CLOCK_SKEW_SECONDS
 from egressgate.lineage.usage import ExclusionReason
-from egressgate.privacy.plan import Cadence, Plan
+from egressgate.privacy.plan import Plan
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 _MAX_CLOCK_SKEW = datetime.timedelta(seconds=MAX_CLOCK_SKEW_SECONDS)
@@ -134,29 +134,6 @@ class WitnessRow(msgspec.Struct, frozen=True, kw_only=True):
     url: str
     key: str
     is_mandatory: bool
-
-
-class Budget(msgspec.Struct, frozen=True, kw_only=True):
-    """What the newest period still permits."""
-
-    is_paused: bool
-    is_closed: bool
-    rho_remaining: int
-    rho_per_run: int  # The charge for one release of every query, the weekly ones included.
-    remaining_run_count: int
-    payload_cap_bytes: int
-    privacy_unit: str
-    # At one window a day, the first day whose run is refused, and the cap that refuses it. None if every day
-    # of the period is covered. A paused or closed site has no such day while runs remain.
-    exhausted_on: datetime.date | None = None
-    exhausted_cap: Cap | None = None
-    lifetime_run_count: int | None = None  # The runs that the lifetime cap admits, in all periods.
-    run_cadence: Cadence = "day"  # "week" if the plan has no daily query.
-    # If `exhausted_cap` refuses a Sunday's run first: the further runs that it admits of the daily queries.
-    later_daily_run_count: int = 0
-    daily_exhausted_on: datetime.date | None = (
-        None  # The day on which it refuses those too, if in this period.
-    )
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
