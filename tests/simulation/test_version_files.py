@@ -18,7 +18,7 @@ from egressgate.aggregator.versions import initialize_model, merge_releases, rev
 from egressgate.api import model_log, shard, vendor
 from egressgate.api.merge_state import MergeReport
 from egressgate.errors import RefusedError, UnavailableError
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import MAX_CHUNK_REQUEST_BYTES, MAX_DELIVERY_REQUEST_BYTES
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.plan import decode_plan
@@ -27,6 +27,7 @@ from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.host import Host, World
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
+from tests.simulation.runtime.network import FakeHttpClient
 from tests.simulation.system.clients import SiteClients, create_auditor
 from tests.simulation.system.deployment import PLAN, Deployment
 from tests.simulation.test_model_recovery import Operator, restore_hosts
@@ -411,3 +412,30 @@ async def test_leader_that_cannot_store_a_file_is_replaced(deployment: Deploymen
     error = OSError(errno.ENOSPC, "simulated full disk")
     with patch.object(leader.program.log.payloads._directory, "write_range", side_effect=error):
         assert (await add_large_version(deployment, 15)).version == 1
+
+
+@pytest.mark.parametrize("max_body_bytes", [MAX_CHUNK_REQUEST_BYTES, MAX_DELIVERY_REQUEST_BYTES])
+def test_mirror_gets_the_longest_ranges_that_its_proxy_accepts(max_body_bytes: int) -> None:
+    async def add_version() -> None:
+        deployment, sizes_bytes = Deployment(World(0, START_TIME_SECONDS), site_count=1, replica_count=3), []
+
+        send_request = FakeHttpClient.send_request
+
+        async def limit_body(client: FakeHttpClient, url: str, request: Request, seconds: float) -> Response:
+            if request.path == shard.STAGE_MODEL_CHUNKS.path:
+                if len(request.body) > max_body_bytes:
+                    return Response(413)
+                sizes_bytes.append(len(request.body))
+            return await send_request(client, url, request, seconds)
+
+        for host in deployment.hosts:
+            host.start_process()
+        await wait_until_ready(deployment)
+        session = Operator(deployment).open_session(60)
+        model = encode_model({"update": np.ones(4), "frozen": np.tile(FROZEN_TENSOR, 6)})
+        with patch.object(FakeHttpClient, "send_request", limit_body):
+            await initialize_model(session, "initial", decode_plan(PLAN), model)
+        assert 1 <= sum(sizes_bytes) / len(model) < 1.05
+        assert max_body_bytes / 3 < max(sizes_bytes)
+
+    run_simulation(add_version())

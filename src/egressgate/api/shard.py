@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
-from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
+from egressgate.api.payloads import ChunkIndex, Chunks, MissingChunks
 from egressgate.api.rosters import ChainRequest
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
@@ -21,6 +21,7 @@ from egressgate.limits import (
     MAX_CHUNK_REQUEST_BYTES,
     MAX_DELIVERY_CHUNK_COUNT,
     MAX_DELIVERY_REQUEST_BYTES,
+    MAX_VERSION_RANGE_CHUNK_COUNT,
 )
 from egressgate.transport.rpc import Endpoint
 
@@ -100,7 +101,7 @@ class ModelChunkDelivery(MirrorRequest, frozen=True, kw_only=True):
     index: Count  # Of the leaf that names `file`. The shard need not have it yet.
     file: PayloadFile
     start: ChunkIndex
-    data: ChunkData
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_VERSION_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
 
 
 class MirrorChunksRequest(ChunkRequest, frozen=True, kw_only=True):
@@ -137,7 +138,7 @@ READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_C
 DELIVER_CHUNKS = Endpoint("/v1/deliver-chunks", ChunkDelivery, ChunkDeliveryReply, MAX_DELIVERY_REQUEST_BYTES)
 # The model log's replica keys only. The reply is empty once a majority has synced the file.
 STAGE_MODEL_CHUNKS = Endpoint(
-    "/v1/stage-model-chunks", ModelChunkDelivery, MissingChunks, MAX_CHUNK_REQUEST_BYTES
+    "/v1/stage-model-chunks", ModelChunkDelivery, MissingChunks, MAX_DELIVERY_REQUEST_BYTES
 )
 # Authorised like `READ_MIRROR`. The reply is empty if every replica has answered that it lacks a chunk.
 READ_MIRROR_CHUNKS = Endpoint("/v1/mirror-chunks", MirrorChunksRequest, Chunks, MAX_CHUNK_REQUEST_BYTES)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, SERVER_TIME_HEADER
 from egressgate.api.rosters import ChainRequest
+from egressgate.api.shard import STAGE_MODEL_CHUNKS
 from egressgate.errors import AuthorizationError, InputError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Enrolment
@@ -30,6 +31,7 @@ from egressgate.transport.rpc import Endpoint, check_request_size, decode_body, 
 from egressgate.transport.signed import LARGE_BODY_BYTES
 
 MAX_KNOWN_SIGNER_COUNT = 2**17
+VERSION_BYTES_PER_SECOND = 2**30  # The model log is the vendor's own, and a merge waits for its files.
 _UNAUTHORIZED_CLIENT = "unauthorized"
 _ABSENT_FIELD = msgspec.Raw()
 
@@ -59,6 +61,7 @@ class SiteAdmission:
         self._find_chain = find_chain
         self._share = FairShare(environment.get_cpu_seconds)
         self._chunk_share = FairShare(environment.get_cpu_seconds, CHUNK_BYTES_PER_SECOND)
+        self._version_share = FairShare(bytes_per_second=VERSION_BYTES_PER_SECOND)
         self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
 
     def add_signers(self, signers: Iterable[VerifierKey], site: Hashable) -> None:
@@ -96,7 +99,7 @@ class SiteAdmission:
                 )
             request = await self._admit_request(endpoint, request, signer)
         client = (self._sites[signer], endpoint.path)
-        share = self._chunk_share if is_chunk_path(endpoint.path) else self._share
+        share = self._select_share(*client)
 
         async def decode_and_handle() -> Response:
             admitted = request
@@ -115,6 +118,16 @@ class SiteAdmission:
             raise
         share.charge_client(client, len(response.body))
         return self.add_reply_headers(endpoint, response)
+
+    def charge_chunks(self, endpoint: Endpoint[Any, Any], signer: VerifierKey, size_bytes: int) -> None:
+        """Charge the site of `signer` for a reply that another process sends."""
+        self._chunk_share.charge_client((self._sites.get(signer), endpoint.path), size_bytes)
+
+    def _select_share(self, site: Hashable, path: str) -> FairShare:
+        chain = self._find_chain(str(site)) if path == STAGE_MODEL_CHUNKS.path else None
+        if chain is not None and chain.enrolment.is_model_log:
+            return self._version_share
+        return self._chunk_share if is_chunk_path(path) else self._share
 
     def add_reply_headers(self, endpoint: Endpoint[Any, Any], response: Response) -> Response:
         headers = {**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING}

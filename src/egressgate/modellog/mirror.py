@@ -14,6 +14,7 @@ from egressgate.api.vendor import RosterEntries
 from egressgate.errors import (
     ActionNeededError,
     EgressGateError,
+    InputError,
     NotLeaderError,
     RefusedError,
     UnavailableError,
@@ -23,6 +24,7 @@ from egressgate.ledger.log_state import LogState
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
+from egressgate.limits import MAX_VERSION_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.modellog.roster_entries import restore_roster_entries
@@ -33,8 +35,10 @@ from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describ
 from egressgate.transport.chunk_transfer import upload_chunks
 from egressgate.transport.concurrency import transfer_files
 from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
+from egressgate.transport.transfer_window import TransferWindow
 
 GENERATION = 0
+_MIN_LONG_UPLOAD_CHUNK_COUNT = 2 * MAX_VERSION_RANGE_CHUNK_COUNT  # A smaller file gains little.
 
 
 class ModelMirror:
@@ -217,13 +221,23 @@ class ModelMirror:
         return is_complete
 
     async def _upload_file(self, index: int, file: PayloadFile) -> None:
+        log = self._log
+
         async def send_range(chunks: range) -> list[int]:
-            data = await self._log.read_chunks(file, chunks) if chunks else b""
-            missing = await self._log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
+            with log.file_repairer.watch_read(file):
+                data = await log.payloads.read_chunks(file, chunks, len(chunks)) if chunks else b""
+            missing = await log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
             self.sent_range_count += bool(chunks)
             return missing
 
-        await upload_chunks(file, send_range, MAX_CALL_SECONDS, (), fails_fast=True)
+        if file.chunk_count >= _MIN_LONG_UPLOAD_CHUNK_COUNT:
+            # A proxy, or a shard replica or a relay of release 0.6.0, may refuse a long range in any way.
+            window = TransferWindow(max_range_length=MAX_VERSION_RANGE_CHUNK_COUNT)
+            with contextlib.suppress(InputError, UnavailableError):
+                return await upload_chunks(
+                    file, send_range, MAX_CALL_SECONDS, (), fails_fast=True, window=window
+                )
+        return await upload_chunks(file, send_range, MAX_CALL_SECONDS, (), fails_fast=True)
 
     @contextlib.contextmanager
     def _report_mirror_failure(self) -> Iterator[None]:

@@ -28,6 +28,7 @@ from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededErro
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.site_removal import find_removal
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT, MAX_VERSION_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
     ModelLedger,
@@ -61,6 +62,7 @@ _LINEAGE_PAGE_COUNT = 16
 
 # Every supported release has these, but a leader of 0.6.0 still requires its followers to report them.
 _BASE_FEATURES = ("withdrawal-positions", "site-rosters", "version-payload/3", "site-removal")
+_LONG_RANGES_FEATURE = "long-ranges"
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -79,8 +81,9 @@ class ModelLogService:
             ModelLedger,
             environment,
             peers,
-            _BASE_FEATURES,
+            (*_BASE_FEATURES, _LONG_RANGES_FEATURE),
         )
+        self.log.peer_files.get_max_range_length = self._get_max_range_length
         self._access = ModelLogAccess(self.log)
         self._mirror = ModelMirror(self.log)
         self._proposals = ProposalEndpoints(self.log, self._mirror)
@@ -139,6 +142,10 @@ class ModelLogService:
             "model_version": len(versions),
             "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
         }
+
+    def _get_max_range_length(self) -> int:
+        is_enabled = self.log.features.is_enabled(_LONG_RANGES_FEATURE)
+        return MAX_VERSION_RANGE_CHUNK_COUNT if is_enabled else MAX_RANGE_CHUNK_COUNT
 
     async def _serve_request(self, request: Request) -> Response:
         await self._access.check_request(request)

@@ -12,6 +12,7 @@ import msgspec
 
 from egressgate.errors import FormatError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT, MAX_VERSION_RANGE_CHUNK_COUNT
 from egressgate.node.payload_store import PayloadStore, UnreadableFileError
 from egressgate.node.waiting import ChangeSignal
 from egressgate.transport.call_history import ChunkLatency
@@ -111,6 +112,8 @@ class PeerFiles:
         self.served_range_count = 0
         # Calls a member on its established link, or returns None. A firewall may refuse only new connections.
         self.call_on_link: Callable[[int, bytes, float], Awaitable[bytes] | None] = lambda *_: None
+        # A member of release 0.6.0 refuses a longer range than this default.
+        self.get_max_range_length: Callable[[], int] = lambda: MAX_RANGE_CHUNK_COUNT
         self._peers = peers
         self._limits: dict[int, _RequestLimit] = collections.defaultdict(_RequestLimit)
         self._find_store = find_store
@@ -133,8 +136,9 @@ class PeerFiles:
         async with self._locks.setdefault(
             (store.directory_name, file, frozenset(member_ids)), asyncio.Lock()
         ):
+            window = TransferWindow(max_range_length=self.get_max_range_length())
             try:
-                await download_missing_chunks(store, file, copy_range, TransferWindow())
+                await download_missing_chunks(store, file, copy_range, window)
             except NotFoundError:
                 store.require_readable(file)
                 return store.has_file(file)
@@ -174,9 +178,11 @@ class PeerFiles:
 
     async def serve_chunks(self, _sender_id: int, request: PeerChunksRequest) -> bytes:
         """Return the requested chunks, or nothing if this member has looked for them and lacks one."""
-        store = self._find_store(request.directory_name)
+        store, chunks = self._find_store(request.directory_name), range(request.start, request.end)
         try:
-            data = await store.read_chunks(request.file, range(request.start, request.end)) if store else b""
+            data = (
+                await store.read_chunks(request.file, chunks, MAX_VERSION_RANGE_CHUNK_COUNT) if store else b""
+            )
         except NotFoundError:
             return b""
         self.served_range_count += 1

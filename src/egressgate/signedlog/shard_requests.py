@@ -395,7 +395,7 @@ class ShardRequests(OutboundPaths):
     ) -> Reply:
         description, loop = description | {"epoch": message.epoch}, asyncio.get_running_loop()
         body: ChainRequest | EncodedMessage = message
-        if isinstance(message, shard.ChunkDelivery):
+        if isinstance(message, shard.ChunkDelivery | shard.ModelChunkDelivery):
             body = await self._environment.run_in_worker(functools.partial(encode_message, message))
         else:
             route = None  # These are the rosters that the request needs.

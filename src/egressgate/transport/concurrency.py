@@ -9,7 +9,8 @@ from egressgate.ledger.payload_file import PayloadFile
 
 # One transfer waits for each request's sync and reply. A link that carries this much is not a slow one.
 MIN_BYTES_PER_TRANSFER = 32 * 2**20
-MAX_TRANSFER_COUNT = 6
+# More files would end together, and their receiver would then copy them while their sender is idle.
+MAX_TRANSFER_COUNT = 3
 
 Result = TypeVar("Result")
 
