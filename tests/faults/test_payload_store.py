@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from pyarrow.fs import FileSelector
 
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
+from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 from tests.faults.cluster import FaultyCluster
 from tests.faults.scenario import SHARD
 from tests.faults.test_shard_files import PAYLOAD_SIZE_BYTES, list_files, release_adapter, wait_for_state
@@ -44,7 +46,8 @@ def list_objects(server: StoreServer) -> dict[str, int]:
 
 def wait_for_empty_disks(cluster: FaultyCluster) -> None:
     def has_only_manifests(name: str) -> bool:
-        return all(path.suffix == ".objects" for path in list_files(cluster, name))
+        paths = (path for path in list_files(cluster, name) if path.parent.name != MARKER_DIRECTORY_NAME)
+        return all(path.suffix == MANIFEST_SUFFIX for path in paths)
 
     wait_until(lambda: all(map(has_only_manifests, cluster.list_members(SHARD))))
 
@@ -61,6 +64,9 @@ def test_running_vendor_moves_its_files_and_then_merges_and_erases_them(
     minio: StoreServer, cluster: FaultyCluster, tmp_path: Path
 ) -> None:
     release_adapter(cluster, 1)
+    config = cluster.get_data_directory(cluster.list_members(SHARD)[0]).with_name("node.toml")
+    backup_arguments = ("node", "backup", "--config", config, "--output", backup := tmp_path / "backup.tar")
+    assert run_cli(*backup_arguments, "--json").json["object_file_count"] == 0
     for age_days, name in enumerate(cluster.list_members(SHARD), 2):
         set_payload_uri(cluster, minio.url_template.format("bucket/vendor"), name)
         release_adapter(cluster, age_days)
@@ -68,6 +74,11 @@ def test_running_vendor_moves_its_files_and_then_merges_and_erases_them(
     wait_for_empty_disks(cluster)
     require_verified_payloads(cluster, tmp_path / "bundle", 4)
     assert 4 * PAYLOAD_SIZE_BYTES <= sum(list_objects(minio).values()) <= 5 * PAYLOAD_SIZE_BYTES
+
+    summary = run_cli(*backup_arguments, "--json").json
+    assert summary["ok"] and summary["payload_file_count"] == 0 and summary["object_file_count"] >= 4
+    assert summary["size_bytes"] < PAYLOAD_SIZE_BYTES
+    assert "must supply" in run_cli("node", "verify-backup", backup).stdout
 
     window = TODAY - datetime.timedelta(days=2)
     cluster.run_as("owner", "policy", "erase", "--to", window, "--yes")

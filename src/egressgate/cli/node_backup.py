@@ -75,6 +75,10 @@ def _describe_backup(summary: BackupSummary) -> str:
     if summary.role != "witness":
         rows["Entries"] = f"{sum(summary.log_sizes.values()):,}"
         rows["Payload files"] = f"{summary.payload_file_count:,}"
+    if summary.object_file_count:
+        rows["Object store"] = (
+            f"must supply {summary.object_file_count:,} more payload files; back it up separately"
+        )
     rows["Size"] = f"{summary.size_bytes:,} bytes"
     lines = [f"{label:<15}{value}" for label, value in rows.items()]
     return "\n".join(lines + [f"warning: {warning}" for warning in summary.warnings])

@@ -355,7 +355,7 @@ class MirrorFiles:
 
     def _schedule_moves(self, key: str, generation: int, row: FileRow) -> None:
         if self.has_object_store:
-            for file in filter(self.open_objects(key).has_disk_file, row.files):
+            for file in filter(self.open_objects(key).needs_move, row.files):
                 self.unmoved_files[LoggedFile(key, generation, row.leaf_index, file)] = None
 
     def _is_erased(self, key: str, generation: int, row: FileRow) -> bool:

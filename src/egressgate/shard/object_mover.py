@@ -62,13 +62,13 @@ class ObjectMover:
                 raise
             except EgressGateError:
                 continue
-            if not self._files.open_objects(logged.key).has_disk_file(logged.file):
+            if not self._files.open_objects(logged.key).needs_move(logged.file):
                 self._files.unmoved_files.pop(logged, None)
 
     async def _move_file(self, logged: LoggedFile) -> None:
         """A crash leaves the file on the disk, and the next process repeats these steps."""
         registry, file = self._files.open_objects(logged.key), logged.file
-        if self._exchanger.find_leaf_label(logged) is None or not registry.has_disk_file(file):
+        if self._exchanger.find_leaf_label(logged) is None or not registry.needs_move(file):
             self._files.unmoved_files.pop(logged, None)
             return
         # 1. Another replica may have moved it.

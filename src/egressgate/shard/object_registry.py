@@ -76,6 +76,10 @@ class ObjectRegistry(DiskUploadRegistry):
     def has_manifest(self, name: str) -> bool:
         return name + MANIFEST_SUFFIX not in self._unsynced_names and self._has_name(name + MANIFEST_SUFFIX)
 
+    def needs_move(self, file: PayloadFile) -> bool:
+        """Return whether the disk has the whole file, or chunks that the store has too."""
+        return self.has_disk_chunks(file.name) and self.has_file(file)
+
     def has_disk_chunks(self, name: str) -> bool:
         return self._has_name(name) or self._has_name(name + PARTIAL_SUFFIX)
 
@@ -110,9 +114,6 @@ class ObjectRegistry(DiskUploadRegistry):
         await (lock := self._get_lock(name)).acquire()
         return await self._run_write(self._merge_locked_versions(name, chunk_count, list(updates)), lock)
 
-    async def open_upload(self, file: PayloadFile) -> int | None:
-        return None if self.has_manifest(file.name) else await super().open_upload(file)
-
     async def check_file(self, file: PayloadFile) -> bool:
         if self.has_disk_file(file):
             return await super().check_file(file)
@@ -145,6 +146,9 @@ class ObjectRegistry(DiskUploadRegistry):
         async with self._get_lock(name := file.name):
             if self.has_manifest(name):
                 super()._delete_file(name)
+
+    async def _open_locked_upload(self, file: PayloadFile) -> int | None:
+        return None if self.has_manifest(file.name) else await super()._open_locked_upload(file)
 
     async def _merge_locked_versions(
         self, name: str, chunk_count: int, updates: list[tuple[ObjectPart, int]]

@@ -9,6 +9,7 @@ from typing import Generic, Protocol, TypeVar
 
 from egressgate.node.environment import Environment
 from egressgate.shard.service import ShardService
+from egressgate.storage.interfaces import ObjectClient
 from egressgate.transport.interfaces import PeerIdentity
 from tests.simulation.runtime.disk import Backup, Drive
 from tests.simulation.runtime.loop import CURRENT_PROCESS, Process
@@ -87,6 +88,7 @@ class Host(Generic[ProgramType]):
         self.url = f"https://{name}"
         self.drive = Drive(world.create_generator())
         self.clock_skew_seconds = 0.0
+        self.object_client: ObjectClient | None = None  # A shard's `payload_uri`, from its next start.
         # An error that `run` raises ends the simulation, unless its message has one of these texts.
         self.expected_exit_texts = ["simulated full disk", "simulated sync failure"]
         self.exit_error: BaseException | None = None
@@ -109,6 +111,7 @@ class Host(Generic[ProgramType]):
             disk=self.drive.attach_disk(),
             http=FakeHttpClient(network, process, self._identity),
             run_in_worker=self._run_in_worker,
+            object_client=self.object_client,
         )
         peers = FakePeerNetwork(network, process, self._member_names)
         self.program = process.context.copy().run(self._create_program, environment, peers)

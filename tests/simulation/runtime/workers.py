@@ -47,6 +47,7 @@ class SimulatedWorker:
             self._send_to_state,
             self,
             pool.environment.run_in_worker,
+            pool.environment.object_client,
         )
         settings = pool.service.replica.settings
         self.logic = IngestWorker(IngestSettings(settings.shard, settings.member_count), environment)

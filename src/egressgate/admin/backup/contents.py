@@ -21,6 +21,7 @@ from egressgate.raft import storage as raft_storage
 from egressgate.shard import log_rewrite
 from egressgate.shard.identity import get_shard_name
 from egressgate.shard.mirror_files import FileRow, MirrorFiles
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import Snapshot
 from egressgate.shard.store import ShardStore
@@ -53,7 +54,7 @@ class NodeContents(msgspec.Struct, kw_only=True):
         return sorted(
             name
             for name in self.needed_names.union(self.undelivered_sites)
-            if digests.get(name) != self.unerased_digests[name]
+            if digests.get(name) != self.unerased_digests[name] and name + MANIFEST_SUFFIX not in digests
         )
 
     def correct_digest(self, name: str, actual_sha256: str, source: FileView) -> None:
@@ -70,7 +71,10 @@ class NodeContents(msgspec.Struct, kw_only=True):
         self.unerased_digests[name] = digest.hexdigest()
 
     def is_erased(self, name: str) -> bool:
-        return name.partition("/")[0] in self.erasing_directories and name not in self.unerased_digests
+        return (
+            name.partition("/")[0] in self.erasing_directories
+            and name.removesuffix(MANIFEST_SUFFIX) not in self.unerased_digests
+        )
 
 
 class _IndexedFiles(MirrorFiles):

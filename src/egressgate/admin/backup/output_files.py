@@ -10,6 +10,7 @@ from egressgate.admin.backup.archive import BackupManifest, list_archive
 from egressgate.admin.backup.contents import NodeContents
 from egressgate.errors import InputError, UpgradeNeededError, VerificationError
 from egressgate.owner.files import hold_lock
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.storage.group_identity import GroupIdentity
 
 _INCOMPLETE_SUFFIX = ".incomplete"
@@ -58,7 +59,7 @@ def describe_omission(
             if "/" in name and not contents.is_erased(name)
         } | required_digests
     for name, digest in required_digests.items():
-        if earlier.digests.get(name) == digest != digests.get(name):
+        if earlier.digests.get(name) == digest != digests.get(name) and name + MANIFEST_SUFFIX not in digests:
             omission = f"it lacks the payload file {name}, which {path} has"
             is_needed = name in contents.needed_names or name in contents.undelivered_sites
             if is_needed or name not in contents.unerased_digests:

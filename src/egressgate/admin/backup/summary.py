@@ -10,6 +10,8 @@ import msgspec
 from egressgate.admin.backup.archive import BackupHeader
 from egressgate.admin.backup.contents import NodeContents
 from egressgate.admin.backup.node_state import NodeState
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
+from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 
 
 class BackupSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,6 +25,7 @@ class BackupSummary(msgspec.Struct, frozen=True, kw_only=True):
     version: str
     log_sizes: dict[str, int]
     payload_file_count: int
+    object_file_count: int  # The further payload files, which only the shard's object store has.
     missing_files: list[str]
     problems: list[str]
     warnings: list[str]
@@ -50,6 +53,9 @@ def build_summary(
     problems += filter(None, (node_state.problem, omission))
     counts = Counter(filter(None, map(contents.undelivered_sites.get, missing_files)))
     warnings = [f"the shard has not received {count} payload files of {key}" for key, count in counts.items()]
+    names = {name for name in digests if "/" in name and not name.startswith(MARKER_DIRECTORY_NAME)}
+    object_names = {name.removesuffix(MANIFEST_SUFFIX) for name in names if name.endswith(MANIFEST_SUFFIX)}
+    names -= {name + MANIFEST_SUFFIX for name in object_names}
     if node_state == NodeState():
         warnings.append("the group may have newer entries, because no running replica compared its log")
     return BackupSummary(
@@ -62,7 +68,8 @@ def build_summary(
         time=header.time,
         version=header.version,
         log_sizes=dict(sorted(contents.log_sizes.items())),
-        payload_file_count=sum("/" in name for name in digests),
+        payload_file_count=len(names),
+        object_file_count=len(object_names - names),
         missing_files=missing_files,
         problems=problems,
         warnings=warnings,

@@ -34,6 +34,7 @@ from egressgate.node.restore import (
     PAYLOAD_DIRECTORY_PATTERN,
     require_complete_extraction,
 )
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.storage.derived_state import DATABASE_NAME
 from egressgate.storage.files import open_temporary_file, resolve_output_path, sync_directory
 from egressgate.storage.group_identity import GroupIdentity, check_data_directory
@@ -42,6 +43,8 @@ from egressgate.witness.store import STATE_FILE_NAME
 
 MAX_ATTEMPT_COUNT = 4
 _POLL_INTERVAL_SECONDS = 0.1
+# A file in an object store leaves only its manifest, which exists before the move deletes the file.
+_SUFFIXES = ("", MANIFEST_SUFFIX)
 _OMITTED_PATTERNS = (f"{DATABASE_NAME}*", "*.new", ".*", HEADER_FILE_NAME, MANIFEST_FILE_NAME)
 
 
@@ -131,7 +134,9 @@ def _copy_directory(
                 if log is not None:
                     log.require_unchanged()
                 _copy_payload_files(archive, directory, contents, sorted(names))
-                if contents.needed_names & names - archive.digests.keys():
+                if contents.needed_names & names - {
+                    name.removesuffix(MANIFEST_SUFFIX) for name in archive.digests
+                }:
                     raise SourceChangedError  # A later log has the cause of the deletion.
             log_stack.push(stack.pop_all())
             return contents, node_state
@@ -149,14 +154,16 @@ def _is_node_file(path: Path) -> bool:
 
 def _wait_for_files(directory: Path, contents: NodeContents, deadline: float) -> set[str]:
     """Return the names of all payload files. A shard gets an entry before its files."""
+
+    def is_absent(name: str) -> bool:
+        return not any((directory / (name + suffix)).exists() for suffix in _SUFFIXES)
+
     absent_names = contents.needed_names.union(contents.undelivered_sites)
-    while (absent_names := {name for name in absent_names if not (directory / name).exists()}) and (
-        time.monotonic() < deadline
-    ):
+    while (absent_names := set(filter(is_absent, absent_names))) and time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL_SECONDS)
     paths = (path for each in directory.glob(f"{PAYLOAD_DIRECTORY_PATTERN}/") for path in each.iterdir())
     return {
-        f"{path.parent.name}/{path.name}"
+        f"{path.parent.name}/{path.name.removesuffix(MANIFEST_SUFFIX)}"
         for path in paths
         if path.suffix != PARTIAL_SUFFIX and _is_node_file(path)
     }
@@ -166,7 +173,7 @@ def _copy_payload_files(
     archive: ArchiveWriter, directory: Path, contents: NodeContents, names: Iterable[str]
 ) -> None:
     """Skip the files that have been deleted. One that is deleted during its copy stays readable."""
-    for name in itertools.filterfalse(contents.is_erased, names):
+    for name in itertools.filterfalse(contents.is_erased, map("".join, itertools.product(names, _SUFFIXES))):
         with contextlib.suppress(FileNotFoundError), (directory / name).open("rb") as file:
             source = FileView.from_file(file)
             archive.add_file(name, source.get_size_bytes(), source.iterate_blocks())

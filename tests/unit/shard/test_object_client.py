@@ -1,0 +1,73 @@
+"""The shard's client against MinIO, Azurite and fake-gcs-server."""
+
+import asyncio
+import socket
+
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.shard import object_client
+from egressgate.shard.object_client import BucketClient
+from egressgate.storage.interfaces import ObjectStoreError
+from tests.support.object_store import SECRET_KEY, confine_clients
+from tests.support.store_servers import format_minio_url, run_azurite, run_fake_gcs_server, run_minio
+
+
+@pytest.fixture(scope="module", params=[run_minio, run_azurite, run_fake_gcs_server])
+def url_template(request, tmp_path_factory):
+    with request.param(tmp_path_factory.mktemp("store")) as server:
+        server.filesystem.create_dir("bucket")
+        yield server.url_template
+
+
+@pytest.mark.parametrize("path", ["bucket", "bucket/a prefix/below"])
+def test_objects_are_written_read_listed_and_deleted(url_template, path):
+    async def use_objects():
+        client, other_client = (
+            BucketClient(url_template.format(path), name) for name in ("shard-1", "shard-10")
+        )
+        data = bytes(range(256)) * 2**15
+        await other_client.put_object("site/other", b"other")
+        await client.put_object("site-2/other", b"other")
+        for _ in range(2):
+            await client.put_object("site/_2027-01-01/0-1", memoryview(data))
+        assert await client.list_keys("site") == ["site/_2027-01-01/0-1"]
+        assert await client.read_object("site/_2027-01-01/0-1") == data
+        assert await client.read_object("site/_2027-01-01/0-1", slice(1000, 3000)) == data[1000:3000]
+        for _ in range(2):
+            await client.delete_object("site/_2027-01-01/0-1")
+        assert await client.list_keys("site") == []
+        assert await client.read_object("site/_2027-01-01/0-1") is None
+        assert await client.read_object("site/_2027-01-01/0-1", slice(0, 1)) is None
+
+    asyncio.run(use_objects())
+
+
+def test_absent_bucket_refuses_a_write(url_template):
+    client = BucketClient(url_template.format("absent/prefix"), "shard-0")
+    with pytest.raises(ObjectStoreError, match=r"the payload store \w+://absent/prefix has failed: 404"):
+        asyncio.run(client.put_object("key", b"data"))
+
+
+@pytest.mark.parametrize(("is_listening", "reason"), [(False, "Connection refused"), (True, "within 2 s")])
+def test_absent_or_silent_store_is_named_without_credentials(is_listening, reason, monkeypatch):
+    monkeypatch.setattr(object_client, "STORE_TIMEOUT_SECONDS", 2 if is_listening else 60)
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        if is_listening:
+            listener.listen()
+        with confine_clients(port := listener.getsockname()[1]), pytest.raises(ObjectStoreError) as caught:
+            asyncio.run(
+                BucketClient(format_minio_url("bucket", f"127.0.0.1:{port}"), "shard-0").put_object("k", b"v")
+            )
+    assert "the payload store s3://bucket" in str(caught.value) and reason in str(caught.value)
+    assert SECRET_KEY not in repr(caught.value) and caught.value.__suppress_context__
+
+
+@pytest.mark.parametrize(
+    "uri", ["", "/srv/payloads", "file:///srv", f"https://a:{SECRET_KEY}@host/b", "s3://"]
+)
+def test_invalid_uri_is_refused_without_quoting_it(uri):
+    with pytest.raises(InputError, match="payload_uri is invalid") as caught:
+        BucketClient(uri, "shard-0")
+    assert SECRET_KEY not in str(caught.value)
