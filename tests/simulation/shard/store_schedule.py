@@ -5,6 +5,7 @@ In half of the seeds the replicas start on their disks, and get `payload_uri` on
 
 import asyncio
 import contextlib
+import sys
 from collections import Counter
 from unittest import mock
 
@@ -19,7 +20,7 @@ from egressgate.shard.disk_store import compute_directory_name
 from egressgate.shard.object_exchange import ObjectExchanger, PartAcceptance
 from egressgate.shard.object_keys import ObjectPart, parse_key
 from egressgate.shard.object_registry import MANIFEST_SUFFIX, ObjectRegistry
-from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS, STORE_TIMEOUT_SECONDS
+from egressgate.shard.timing import STORE_TIMEOUT_SECONDS
 from tests.simulation.mutation_registry import MutationRegistry
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary
@@ -33,6 +34,7 @@ from tests.simulation.system.checks import require
 from tests.simulation.system.schedule import forbid_error_logs
 
 STEP_COUNT = 24
+REMOVAL_INTERVAL_SECONDS = 30.0
 RANGES = (range(3), range(2), range(1, 3), range(1), range(1, 2), range(2, 3), range(0))
 
 
@@ -171,7 +173,7 @@ class StoreSchedule:
             await asyncio.sleep(1)
         else:
             require(False, "P7-not-stored", "a file has no receipt or cannot be read")
-        await asyncio.sleep(OBJECT_REMOVAL_INTERVAL_SECONDS + 10)
+        await asyncio.sleep(REMOVAL_INTERVAL_SECONDS + 10)
         kept = [key for key, index, _ in self._list_parts() if index in self._erased_indexes]
         require(not kept, "erased-object-kept", f"the store has {kept}")
         stated = self.site.list_stated_indexes(await self.site.read_statement())
@@ -224,12 +226,16 @@ class StoreSchedule:
             require(is_stored, check, f"neither the store nor a disk has leaf {index}")
 
 
+def _shorten_removal_interval() -> contextlib.AbstractContextManager[object]:
+    return mock.patch.object(object_remover, "OBJECT_REMOVAL_INTERVAL_SECONDS", REMOVAL_INTERVAL_SECONDS)
+
+
 def run_store_seed(seed: int) -> RunSummary:
     async def run_schedule() -> RunSummary:
         with forbid_error_logs():
             return await StoreSchedule(seed).run_schedule()
 
-    with use_small_chunks():
+    with use_small_chunks(), _shorten_removal_interval():
         return run_simulation(run_schedule())
 
 
@@ -248,7 +254,9 @@ async def write_unsynced_manifest(registry: ObjectRegistry, name: str, _versions
 
 
 MUTATIONS.add_mutation("accepted-object-deleted", (ObjectExchanger, "accept_part", refuse_every_part))
-MUTATIONS.add_mutation("erased-object-kept", (object_remover, "OBJECT_REMOVAL_INTERVAL_SECONDS", 1e9))
+MUTATIONS.add_mutation(
+    "erased-object-kept", (sys.modules[__name__], "_shorten_removal_interval", contextlib.nullcontext)
+)
 MUTATIONS.add_mutation("file-not-moved", (ObjectRegistry, "delete_disk_chunks", mock.AsyncMock()))
 MUTATIONS.add_mutation(
     "receipt-without-manifest", (ObjectRegistry, "_write_manifest", write_unsynced_manifest)

@@ -14,23 +14,33 @@ from tests.support.store_servers import format_minio_url, run_azurite, run_fake_
 
 
 @pytest.fixture(scope="module", params=[run_minio, run_azurite, run_fake_gcs_server])
-def url_template(request, tmp_path_factory):
+def server(request, tmp_path_factory):
     with request.param(tmp_path_factory.mktemp("store")) as server:
         server.filesystem.create_dir("bucket")
-        yield server.url_template
+        yield server
 
 
 @pytest.mark.parametrize("path", ["bucket", "bucket/a prefix/below"])
-def test_objects_are_written_read_listed_and_deleted(url_template, path):
+def test_objects_are_written_read_listed_and_deleted(server, path):
+    url_template = server.url_template
+
+    async def put_object(client, key, data):
+        if not url_template.startswith("gs:"):
+            await client.put_object(key, data)
+            return
+        # fake-gcs-server has no XML upload.
+        with server.filesystem.open_output_stream(f"bucket/{client._prefix}{key}") as stream:
+            stream.write(data)
+
     async def use_objects():
         client, other_client = (
             BucketClient(url_template.format(path), name) for name in ("shard-1", "shard-10")
         )
         data = bytes(range(256)) * 2**15
-        await other_client.put_object("site/other", b"other")
-        await client.put_object("site-2/other", b"other")
+        await put_object(other_client, "site/other", b"other")
+        await put_object(client, "site-2/other", b"other")
         for _ in range(2):
-            await client.put_object("site/_2027-01-01/0-1", memoryview(data))
+            await put_object(client, "site/_2027-01-01/0-1", memoryview(data))
         assert await client.list_keys("site") == ["site/_2027-01-01/0-1"]
         assert await client.read_object("site/_2027-01-01/0-1") == data
         assert await client.read_object("site/_2027-01-01/0-1", slice(1000, 3000)) == data[1000:3000]
@@ -43,8 +53,8 @@ def test_objects_are_written_read_listed_and_deleted(url_template, path):
     asyncio.run(use_objects())
 
 
-def test_absent_bucket_refuses_a_write(url_template):
-    client = BucketClient(url_template.format("absent/prefix"), "shard-0")
+def test_absent_bucket_refuses_a_write(server):
+    client = BucketClient(server.url_template.format("absent/prefix"), "shard-0")
     with pytest.raises(ObjectStoreError, match=r"the payload store \w+://absent/prefix has failed: 404"):
         asyncio.run(client.put_object("key", b"data"))
 
