@@ -33,7 +33,7 @@ from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Plan, Query
 from egressgate.provision.layout import Address
 from egressgate.releaser import AccumulatorClient, OutcomeWriter, ReleaserConfig, compute_totals
-from egressgate.releaser.parts.tensor_cells import TensorValues
+from egressgate.releaser.writing.tensor_cells import TensorValues
 from egressgate.transport.config import load_config
 
 WINDOW = datetime.date(2027, 1, 3)

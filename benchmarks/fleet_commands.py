@@ -15,7 +15,7 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.reports import ReleaseReport
-from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 
 RELEASE_TIMEOUT_SECONDS = 600.0

@@ -31,10 +31,10 @@ from numpy.typing import NDArray
 
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, compute_totals
-from egressgate.releaser.parts.tensor_cells import TensorValues
 from egressgate.releaser.parts.tensor_format import CELL_ALIGNMENT_BYTES
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.writing.tensor_cells import TensorValues
 
 WINDOW = datetime.date(2027, 1, 3)
 

@@ -18,7 +18,7 @@ from benchmarks.adapter_night.links import Link, choose_links
 from benchmarks.fleet_clients import Site
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter
-from egressgate.releaser.parts.tensor_cells import TensorValues
+from egressgate.releaser.writing.tensor_cells import TensorValues
 
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39

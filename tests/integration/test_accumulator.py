@@ -22,7 +22,7 @@ from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import AccumulatorClient, OutcomeWriter, seal_outcomes
 from egressgate.releaser.accumulator.config import TrainerConfig
 from egressgate.releaser.options import SummedTables
-from egressgate.releaser.parts.tensor_cells import TensorValues
+from egressgate.releaser.writing.tensor_cells import TensorValues
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.config import load_config
 from egressgate.transport.tls import create_client_context

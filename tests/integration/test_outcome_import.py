@@ -40,7 +40,7 @@ from egressgate.releaser import OutcomeWriter, compute_totals
 from egressgate.releaser.importing import day_import, extras
 from egressgate.releaser.importing import iceberg as iceberg_source
 from egressgate.releaser.importing.day_import import import_outcomes
-from egressgate.releaser.parts.store_day import StoreDay
+from egressgate.releaser.writing.store_day import StoreDay
 from tests.support.cluster import TODAY, run_cli, wait_until
 from tests.support.lakehouse import (
     commit_data_file,

@@ -23,8 +23,8 @@ from egressgate.releaser.accumulator.config import (
     TrainerConfig,
 )
 from egressgate.releaser.config import ReleaserConfig
-from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
-from egressgate.releaser.sources.table_paths import normalize_table_name
+from egressgate.releaser.stores.locations import check_location, has_url_component, is_url, resolve_location
+from egressgate.releaser.stores.table_paths import normalize_table_name
 from egressgate.storage.files import read_bounded_file, read_optional_file, write_file
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config, write_config

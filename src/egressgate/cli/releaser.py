@@ -26,6 +26,6 @@ def run_server(
     """
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the server has its own handler.
     prepare_process()
-    from egressgate.releaser.sending.server import serve_releaser
+    from egressgate.releaser.scheduling.server import serve_releaser
 
     serve_releaser(config, state_directory)

@@ -48,8 +48,13 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
+from egressgate.releaser.export_settings import refuse_exported_files
 from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.schema_checks import (
+    check_table_schemas,
+    check_vector_types,
+)
 from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings
 from egressgate.releaser.sending.estimates import estimate_charges
 from egressgate.releaser.sending.file_values import add_file_values
@@ -63,15 +68,10 @@ from egressgate.releaser.sending.pause_record import get_pause_file, read_pause,
 from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
 from egressgate.releaser.sending.totals_sender import TotalsSender
 from egressgate.releaser.sending.verification import verify_reply
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
-from egressgate.releaser.sources.marker import check_base_version
-from egressgate.releaser.sources.schema_checks import (
-    check_table_schemas,
-    check_vector_types,
-)
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.marker import check_base_version
+from egressgate.releaser.stores.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client

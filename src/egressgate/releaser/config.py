@@ -18,7 +18,7 @@ from egressgate.releaser.options import (
     UnitMatching,
     UnitType,
 )
-from egressgate.releaser.sources.locations import Location, has_url_component
+from egressgate.releaser.stores.locations import Location, has_url_component
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig

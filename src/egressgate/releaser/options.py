@@ -72,7 +72,7 @@ class ReadOptions:
         if self.unit_type not in get_args(UnitType):
             raise InputError(f'unit_type must be "string", "integer" or "uuid", not {self.unit_type!r}')
         if self.unit_pattern is not None:
-            from egressgate.releaser.sums.unit_pattern import check_unit_pattern  # It imports pyarrow.
+            from egressgate.releaser.unit_pattern import check_unit_pattern  # It imports pyarrow.
 
             check_unit_pattern(self.unit_pattern)
         if self.unit_matching not in (None, *get_args(UnitMatching)):

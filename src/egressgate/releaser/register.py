@@ -15,10 +15,10 @@ from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.checksums import verify_while_reading
-from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
-from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.store import FileEntry, convert_file_errors
+from egressgate.releaser.stores.concurrency import check_cancellation
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.store import FileEntry, convert_file_errors
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_unit_layout
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory

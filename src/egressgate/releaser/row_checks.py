@@ -18,7 +18,6 @@ from egressgate.privacy.plan import Plan, Query, encode_plan, normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.parts.table_schemas import derive_table_schemas, get_table_key
-from egressgate.releaser.parts.tensor_cells import has_finite_values, split_row
 from egressgate.releaser.parts.tensor_format import EncodedCell
 from egressgate.releaser.readers import json_lines
 from egressgate.releaser.readers.segments import list_segments
@@ -27,11 +26,12 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.store import FileEntry, Store
 from egressgate.releaser.sums.batches import EncodedBatch, StoredCells, encode_batch
 from egressgate.releaser.sums.layout import NULL_CODE, CompiledQuery, Layout, compile_layout
 from egressgate.releaser.sums.rows import Rows
 from egressgate.releaser.sums.vectors import ELEMENT_SIZES, VectorCell, load_vectors
+from egressgate.releaser.writing.tensor_cells import has_finite_values, split_row
 
 _Statuses = NDArray[np.uint8]  # One RowStatus for each row.
 

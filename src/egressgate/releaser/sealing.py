@@ -12,29 +12,29 @@ from urllib.parse import unquote, urlsplit
 import msgspec
 
 from egressgate.errors import FileChangedError, InputError
-from egressgate.releaser.parts.completion import add_writer_records, build_manifest
-from egressgate.releaser.parts.local_day import LocalDay, sync_files
 from egressgate.releaser.parts.part_format import is_writer_part
-from egressgate.releaser.parts.store_day import StoreDay
 from egressgate.releaser.sources.checksums import compute_sha256_digests, verify_checksums
 from egressgate.releaser.sources.copies import (
     build_copy_name_anomaly,
     find_copies_without_plan,
     group_copy_names,
 )
-from egressgate.releaser.sources.day_names import list_day_names, list_other_day_warnings
 from egressgate.releaser.sources.file_names import is_ignored_path, list_checksum_names
 from egressgate.releaser.sources.files import FileListing, OutcomeFile, build_listing
-from egressgate.releaser.sources.locations import Location, is_url
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups
 from egressgate.releaser.sources.manifests import ManifestChecker
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
 from egressgate.releaser.sources.scopes import list_inner_scopes
-from egressgate.releaser.sources.store import FileEntry, convert_file_errors, make_outages_retryable
+from egressgate.releaser.stores.day_names import list_day_names, list_other_day_warnings
+from egressgate.releaser.stores.locations import Location, is_url
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
+from egressgate.releaser.stores.store import FileEntry, convert_file_errors, make_outages_retryable
+from egressgate.releaser.writing.completion import add_writer_records, build_manifest
+from egressgate.releaser.writing.local_day import LocalDay, sync_files
+from egressgate.releaser.writing.store_day import StoreDay
 from egressgate.transport.redaction import redact_url
 
 if TYPE_CHECKING:
-    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.stores.object_store import ObjectStore
 
 
 class SealReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -19,8 +19,8 @@ from egressgate.releaser.parts.summed_format import (
 from egressgate.releaser.readers.segments import attribute_errors
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, Totals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
-from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import FileListing, OutcomeFile
+from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.sums.memory import PayloadBuffer
 from egressgate.tlog.keys import parse_verifier_key
 

@@ -28,8 +28,14 @@ from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
 from egressgate.releaser.readers.segments import list_segments, read_segments, refuse_summed_parts
 from egressgate.releaser.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
+from egressgate.releaser.schema_checks import (
+    check_table_schemas,
+    check_vector_types,
+    is_declared_table,
+    list_omitted_tensors,
+    list_unknown_tables,
+)
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
-from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import check_copy_names, find_copies, group_copy_names
 from egressgate.releaser.sources.day_tables import describe_table, split_files_by_table
 from egressgate.releaser.sources.files import (
@@ -40,13 +46,7 @@ from egressgate.releaser.sources.files import (
     convert_file_errors,
     find_outcome_files,
 )
-from egressgate.releaser.sources.schema_checks import (
-    check_table_schemas,
-    check_vector_types,
-    is_declared_table,
-    list_omitted_tensors,
-    list_unknown_tables,
-)
+from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.summed_tables import read_summed_table
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout

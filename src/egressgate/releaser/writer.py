@@ -15,8 +15,6 @@ from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple, cast
 from msgspec import UNSET
 
 from egressgate.errors import ConflictError, FileChangedError, InputError
-from egressgate.releaser.parts.completion import build_completion_error
-from egressgate.releaser.parts.local_day import LocalDay
 from egressgate.releaser.parts.part_format import (
     ROW_PART_MAGIC,
     ROW_PART_SUFFIX,
@@ -24,16 +22,7 @@ from egressgate.releaser.parts.part_format import (
     TABLE_PART_SUFFIX,
     write_frames,
 )
-from egressgate.releaser.parts.part_spool import PartData, SpooledPart, spool_part
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
-from egressgate.releaser.parts.store_day import StoreDay
-from egressgate.releaser.parts.table_input import (
-    Row,
-    convert_table,
-    may_be_consumed,
-    open_rows,
-    refuse_empty_iterator,
-)
 from egressgate.releaser.parts.table_schemas import (
     DeclaredTables,
     convert_table_schemas,
@@ -41,21 +30,32 @@ from egressgate.releaser.parts.table_schemas import (
     refuse_unreadable_columns,
 )
 from egressgate.releaser.sources.declared_tables import encode_declaration
-from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
-from egressgate.releaser.sources.marker import (
+from egressgate.releaser.stores.locations import check_location, has_url_component, is_url, resolve_location
+from egressgate.releaser.stores.marker import (
     MARKER_FILE_NAME,
     Marker,
     TableSchema,
     TableSchemas,
     check_base_version,
 )
-from egressgate.releaser.sources.store import StoreOutageError, make_outages_retryable
-from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
+from egressgate.releaser.stores.store import StoreOutageError, make_outages_retryable
+from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME, normalize_table_name
+from egressgate.releaser.writing.completion import build_completion_error
+from egressgate.releaser.writing.local_day import LocalDay
+from egressgate.releaser.writing.part_spool import PartData, SpooledPart, spool_part
+from egressgate.releaser.writing.store_day import StoreDay
+from egressgate.releaser.writing.table_input import (
+    Row,
+    convert_table,
+    may_be_consumed,
+    open_rows,
+    refuse_empty_iterator,
+)
 
 if TYPE_CHECKING:
     from egressgate.privacy.plan import Plan
     from egressgate.releaser.sources.arrow_data import ArrowData
-    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.stores.object_store import ObjectStore
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
 _PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parquet"))
@@ -152,8 +152,8 @@ class OutcomeWriter:
         if isinstance(converted := convert_table(table), Iterator):
             return self.write_rows(converted, name, table_name=table_name)
         # An agent that writes only rows need not load pyarrow.
-        from egressgate.releaser.parts.table_encoding import encode_table_frames
-        from egressgate.releaser.parts.tensor_columns import refuse_unreadable_tensors, write_tensor_table
+        from egressgate.releaser.writing.table_encoding import encode_table_frames
+        from egressgate.releaser.writing.tensor_columns import refuse_unreadable_tensors, write_tensor_table
 
         refuse_unreadable_tensors(table := converted, schema)
         if table_name is not None or schema:
@@ -185,7 +185,7 @@ class OutcomeWriter:
     ) -> OutcomePath:
         if table_name is not None or schema:
             # An agent that writes only a main table without tensors need not load NumPy.
-            from egressgate.releaser.parts.tensor_cells import write_tensor_rows
+            from egressgate.releaser.writing.tensor_cells import write_tensor_rows
 
             return self._publish_part(
                 name, ROW_PART_SUFFIX, partial(write_tensor_rows, rows, schema, stamp), table_name

@@ -14,8 +14,8 @@ from egressgate.releaser.parts.table_schemas import derive_table_schemas, find_d
 from egressgate.releaser.row_checks import RowChecker
 from egressgate.releaser.sources.day_tables import describe_table
 from egressgate.releaser.sources.file_names import FileFormat
-from egressgate.releaser.sources.marker import TableSchema
-from egressgate.releaser.sources.table_paths import normalize_table_name
+from egressgate.releaser.stores.marker import TableSchema
+from egressgate.releaser.stores.table_paths import normalize_table_name
 from egressgate.storage.files import read_bounded_file
 
 

@@ -8,7 +8,7 @@ import pytest
 @pytest.fixture(autouse=True)
 def ignore_local_latency(monkeypatch: pytest.MonkeyPatch) -> None:
     """A busy machine would be measured as a network mount, whose files are prefetched."""
-    monkeypatch.setattr("egressgate.releaser.sources.local_store.MIN_NETWORK_LATENCY_SECONDS", math.inf)
+    monkeypatch.setattr("egressgate.releaser.stores.local_store.MIN_NETWORK_LATENCY_SECONDS", math.inf)
 
 
 @pytest.fixture

@@ -13,8 +13,8 @@ from egressgate.privacy.payload import decode_grid_values, decode_values
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.parts.part_format import ROW_PART_MAGIC, TABLE_PART_MAGIC, write_frames
 from egressgate.releaser.parts.row_encoding import encode_row_frames
-from egressgate.releaser.parts.table_encoding import encode_table_frames
 from egressgate.releaser.totals import compute_totals
+from egressgate.releaser.writing.table_encoding import encode_table_frames
 
 FORMATS = ("parquet", "arrow", "jsonl", "csv", "egrows", "egtable")
 

@@ -8,7 +8,7 @@ import pytest
 
 from egressgate.ledger.commands import ActivateFormat
 from egressgate.ledger.period import SECONDS_PER_DAY
-from egressgate.releaser.sending.catch_up import displaces_own_day
+from egressgate.releaser.scheduling.catch_up import displaces_own_day
 from tests.support.site_log import MIXED_PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
 from tests.unit.releaser.site import ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import list_released_ages, publish_day, run_scheduler

@@ -23,13 +23,13 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.scheduling.sent_days import prepare_sent_days_file
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sending.manual_days import (
     get_manual_days_file,
     read_manual_attempts,
     record_manual_attempt,
 )
-from egressgate.releaser.sending.sent_days import prepare_sent_days_file
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.storage import files
 from egressgate.transport.config import TlsConfig

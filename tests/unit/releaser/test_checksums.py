@@ -18,7 +18,7 @@ from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.local_store import LOCAL_STORE
+from egressgate.releaser.stores.local_store import LOCAL_STORE
 from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.releaser.outcomes import build_plan, compute_values

@@ -16,7 +16,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.files import find_outcome_files, list_outcome_files
-from egressgate.releaser.sources.local_store import LOCAL_STORE
+from egressgate.releaser.stores.local_store import LOCAL_STORE
 from egressgate.releaser.totals import compute_totals
 from tests.support.object_store import serve_object_store
 from tests.unit.releaser.outcomes import build_plan, compute_values, write_table

@@ -21,7 +21,7 @@ from egressgate.api.stop import STOP
 from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
 from egressgate.transport.interfaces import Request

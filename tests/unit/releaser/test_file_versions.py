@@ -12,7 +12,7 @@ import pytest
 from egressgate.errors import FileChangedError
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores.locations import resolve_location
 from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.resources import divide_memory
 from egressgate.releaser.totals import compute_file_totals, compute_totals
@@ -112,7 +112,7 @@ def test_empty_file_that_gains_content_is_refused(directory: Path, location: str
 
 def test_local_path_loads_neither_pyarrow_nor_a_store_client(directory: Path) -> None:
     script = (
-        "import sys, egressgate.releaser.writer, egressgate.releaser.sources.locations as locations; "
+        "import sys, egressgate.releaser.writer, egressgate.releaser.stores.locations as locations; "
         "store, path = locations.resolve_location(sys.argv[1]); store.list_files(path); "
         "print(sorted({'obstore', 'pyarrow', 'botocore', 'google'} & sys.modules.keys()))"
     )

@@ -24,10 +24,10 @@ from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser import OutcomeWriter, seal_outcomes
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.export_settings import refuse_exported_files
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.readers import repeated_rows
 from egressgate.releaser.sources.day_directories import DayDirectories
-from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_file_totals
 from tests.support.object_store import StoreRequest, serve_object_store

@@ -9,9 +9,9 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.local_store import LocalStore
-from egressgate.releaser.sources.marker import Marker, encode_marker, parse_marker
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.local_store import LocalStore
+from egressgate.releaser.stores.marker import Marker, encode_marker, parse_marker
+from egressgate.releaser.stores.store import FileEntry
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_vector_plan, compute_values

@@ -10,7 +10,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser import OutcomeWriter
-from egressgate.releaser.parts import part_spool
+from egressgate.releaser.writing import part_spool
 from tests.support.object_store import serve_object_store
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import build_plan, compute_values

@@ -16,12 +16,12 @@ import pytest
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
-from egressgate.releaser.sources import local_store
-from egressgate.releaser.sources.concurrency import MIN_NETWORK_LATENCY_SECONDS, map_requests
-from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.prefetch import MAX_BLOCK_SIZE_BYTES, PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.request_queue import RangeRequest
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores import local_store
+from egressgate.releaser.stores.concurrency import MIN_NETWORK_LATENCY_SECONDS, map_requests
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.store import FileEntry
 from egressgate.releaser.totals import compute_totals
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.releaser.outcomes import FORMATS, write_table
@@ -113,7 +113,7 @@ def test_finished_segment_frees_its_capacity_for_a_later_one(requested_ranges: l
 
 @pytest.mark.parametrize("file_format", FORMATS)
 @pytest.mark.parametrize("file_count", [1, 40])
-@mock.patch("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+@mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)
 def test_small_objects_take_one_request_each_all_at_once(
     bucket: Path, file_format: str, file_count: int
 ) -> None:
@@ -151,7 +151,7 @@ def test_large_objects_give_the_local_totals_under_throttling(
         )
 
 
-@mock.patch("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+@mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)
 def test_objects_that_may_be_equal_are_compared_all_at_once(bucket: Path) -> None:
     for index in range(10):
         write_table(bucket / f"{index}.parquet", workload.generate_outcomes(3, seed=1))
@@ -183,7 +183,7 @@ def test_request_that_is_never_answered_is_hedged(bucket: Path) -> None:
     assert (totals, timed_out_requests) == (compute_totals(PLAN, bucket), [])
 
 
-@mock.patch("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+@mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)
 def test_unread_parquet_column_is_not_downloaded(bucket: Path) -> None:
     table = workload.append_contract_text(workload.generate_outcomes(6000, seed=1), 1000, seed=1)
     pq.write_table(table, bucket / "a.parquet", row_group_size=2000)

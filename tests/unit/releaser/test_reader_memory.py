@@ -13,13 +13,12 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query, encode_plan, normalize_label
 from egressgate.releaser.parts.part_format import FRAME_SIZE_BYTES
-from egressgate.releaser.parts.table_encoding import encode_table_frames
 from egressgate.releaser.readers.parquet_metadata import open_reader
 from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.segments import FileSegment, list_segments
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.local_store import LocalStore
+from egressgate.releaser.stores.local_store import LocalStore
 from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import encode_batch
 from egressgate.releaser.sums.keys import encode_labels
@@ -27,6 +26,7 @@ from egressgate.releaser.sums.layout import compile_layout
 from egressgate.releaser.sums.resources import BASE_SIZE_BYTES, divide_memory, estimate_overhead
 from egressgate.releaser.sums.rows import take_values
 from egressgate.releaser.totals import compute_totals
+from egressgate.releaser.writing.table_encoding import encode_table_frames
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
 READERS = "egressgate.releaser.readers"

@@ -10,7 +10,7 @@ import pytest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.options import ReadOptions, UnitMatching
-from egressgate.releaser.sending.schedule_metrics import count_skips
+from egressgate.releaser.scheduling.schedule_metrics import count_skips
 from egressgate.releaser.sources.files import FileListing, find_outcome_files
 from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table

@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from egressgate.errors import ConflictError
-from egressgate.releaser.parts.local_day import STAGED_PREFIX, LocalDay
+from egressgate.releaser.writing.local_day import STAGED_PREFIX, LocalDay
 
 
 def test_part_that_is_revoked_before_its_mapping_raises_a_conflict(tmp_path: Path) -> None:

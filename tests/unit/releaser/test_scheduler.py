@@ -20,8 +20,8 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Totals
+from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.sealing import seal_outcomes
-from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.totals import compute_file_totals, compute_totals_in_thread
 from egressgate.releaser.writer import OutcomeWriter
@@ -152,7 +152,9 @@ def test_catch_up_holds_only_the_totals_that_fit_the_memory_limit(
     limits_mib: list[int] = []
     submit_day = Scheduler._submit_day
     monkeypatch.setattr(Scheduler, "_submit_day", submit_without_padding)
-    monkeypatch.setattr("egressgate.releaser.sending.scheduler.compute_totals_in_thread", compute_wide_totals)
+    monkeypatch.setattr(
+        "egressgate.releaser.scheduling.scheduler.compute_totals_in_thread", compute_wide_totals
+    )
     for age_days in range(1, 5):
         publish_day(tmp_path, age_days)
     run_scenario(scenario)

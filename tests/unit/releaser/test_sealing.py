@@ -19,12 +19,12 @@ import pytest
 from egressgate.cli.main import run_command
 from egressgate.errors import ConflictError, FileChangedError, InputError, UnavailableError
 from egressgate.releaser import OutcomeWriter, compute_totals, seal_outcomes, sealing
-from egressgate.releaser.parts import local_day, store_day
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.local_store import LocalStore
-from egressgate.releaser.sources.marker import Marker, encode_marker
-from egressgate.releaser.sources.object_store import ObjectStore
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.local_store import LocalStore
+from egressgate.releaser.stores.marker import Marker, encode_marker
+from egressgate.releaser.stores.object_store import ObjectStore
+from egressgate.releaser.stores.store import FileEntry
+from egressgate.releaser.writing import local_day, store_day
 from tests.support.object_store import StoreRequest, StoreResponse, answer_request, serve_object_store
 from tests.unit.releaser.outcomes import FORMATS, write_table
 from tests.unit.releaser.test_discovery import PLAN, write_files
@@ -77,7 +77,7 @@ def test_verifying_a_sealed_object_needs_no_second_download(
         if request.method == "GET" and request.path.endswith(path.name):
             sizes_bytes.append(len(range(path.stat().st_size)[request.byte_slice]))
 
-    monkeypatch.setattr("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+    monkeypatch.setattr("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)
     path = write_table(day / f"a.{file_format}", {"unit": range(10**9, 10**9 + row_count)})
     seal_outcomes(day)
     sizes_bytes: list[int] = []

@@ -15,7 +15,7 @@ from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.results import Totals
-from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.replica import LogReplica

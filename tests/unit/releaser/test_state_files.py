@@ -5,8 +5,8 @@ import os
 import pytest
 
 from egressgate.api.policy_version import PolicyVersion
+from egressgate.releaser.scheduling.sent_days import SentDays
 from egressgate.releaser.sending.pause_record import store_pause
-from egressgate.releaser.sending.sent_days import SentDays
 from tests.support.site_log import START_DATE
 
 SERVICE_USER_ID = 65534

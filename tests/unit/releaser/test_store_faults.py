@@ -22,13 +22,13 @@ from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.sealing import seal_outcomes
-from egressgate.releaser.sending.scheduler import Scheduler
-from egressgate.releaser.sources import object_store
-from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores import object_store
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from egressgate.transport import store_urls
@@ -215,7 +215,7 @@ def test_body_that_stalls_after_the_retry_limit_is_requested_again(root: Path) -
         )
 
     indexes = itertools.count()
-    with mock.patch("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1):
+    with mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1):
         assert count_rows(root, stall_first_download, "&retry_limit_seconds=1") == 2
     assert next(indexes) >= 2
 
@@ -459,7 +459,7 @@ def test_token_that_expires_during_retries_is_no_denial(
     def expire_token(request: StoreRequest) -> StoreResponse | None:
         return next(responses, None) if request.query.get("prefix", request.path) == target else None
 
-    monkeypatch.setattr("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+    monkeypatch.setattr("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)
     responses = map(StoreResponse, [503, 401])
     assert count_rows(root, expire_token) == 2
     responses = map(StoreResponse, itertools.cycle([503, 401]))

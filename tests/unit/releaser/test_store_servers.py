@@ -20,7 +20,7 @@ from egressgate.releaser import OutcomeWriter, seal_outcomes
 from egressgate.releaser.importing.day_import import import_outcomes
 from egressgate.releaser.importing.extras import create_delta_source, create_iceberg_source
 from egressgate.releaser.sources.files import find_outcome_files
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
 from tests.support.object_store import SECRET_KEY
 from tests.support.store_servers import StoreServer, run_azurite, run_fake_gcs_server, run_minio

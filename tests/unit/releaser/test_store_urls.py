@@ -20,7 +20,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.day_directories import DayDirectories
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores.locations import resolve_location
 from egressgate.transport import store_urls, system_roots
 from egressgate.transport.store_credentials import choose_aws_credentials
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
@@ -176,7 +176,7 @@ def test_invalid_url_is_refused_with_its_cause(server: Server, url: str, message
 
 def test_forked_child_gets_an_error_instead_of_a_deadlock(server: Server) -> None:
     script = (
-        "import os; from egressgate.releaser.sources.locations import resolve_location; "
+        "import os; from egressgate.releaser.stores.locations import resolve_location; "
         "store, path = resolve_location('s3://bucket/a'); store.find_file(path); "
         "os.wait() if os.fork() else store.find_file(path)"
     )

@@ -15,8 +15,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.releaser import seal_outcomes
-from egressgate.releaser.sources.marker import parse_marker
-from egressgate.releaser.sources.object_store import ObjectStore
+from egressgate.releaser.stores.marker import parse_marker
+from egressgate.releaser.stores.object_store import ObjectStore
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.object_store import (
     CONNECTION_RESET,

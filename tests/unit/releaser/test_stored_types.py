@@ -14,7 +14,8 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
-from egressgate.releaser.sums import cell_text, json_cells
+from egressgate.releaser import cell_text
+from egressgate.releaser.sums import json_cells
 from egressgate.releaser.sums.json_cells import format_json_array
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table

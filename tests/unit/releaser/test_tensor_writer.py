@@ -13,10 +13,10 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.parts.part_spool import add_nonce
-from egressgate.releaser.parts.tensor_cells import TensorValues
 from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
 from egressgate.releaser.writer import OutcomeWriter
+from egressgate.releaser.writing.part_spool import add_nonce
+from egressgate.releaser.writing.tensor_cells import TensorValues
 from tests.unit.releaser.outcomes import build_plan, compute_values
 
 TENSORS = {"a": (2, 40), "b": (3,)}

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pytest
 
 from egressgate.errors import ConflictError, InputError, UpgradeNeededError
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, parse_marker
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, parse_marker
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import build_vector_plan, compute_values
 

@@ -15,10 +15,10 @@ import pytest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.parts import local_day
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
+from egressgate.releaser.writing import local_day
 from tests.unit.releaser.outcomes import build_plan, compute_values
 
 WINDOW = datetime.date(2027, 2, 1)

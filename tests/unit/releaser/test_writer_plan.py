@@ -15,10 +15,10 @@ from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Plan, Query, encode_plan, parse_plan_toml
 from egressgate.releaser import OutcomeWriter, compute_totals
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.export_settings import refuse_exported_files
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.row_checks import RowChecker
-from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_file_totals
 from tests.support.object_store import serve_object_store

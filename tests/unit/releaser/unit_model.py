@@ -3,7 +3,7 @@
 import re
 from decimal import Decimal
 
-from egressgate.releaser.sums.cell_text import format_cell, spell_bytes
+from egressgate.releaser.cell_text import format_cell, spell_bytes
 from egressgate.releaser.sums.json_cells import normalize_unit
 
 NULL_MARKERS = frozenset(

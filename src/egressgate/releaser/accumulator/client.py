@@ -18,7 +18,7 @@ from egressgate.releaser.accumulator.messages import MAX_REQUEST_UNIT_COUNT, Ope
 from egressgate.releaser.parts.row_encoding import encode_row
 from egressgate.releaser.parts.summed_format import ROW_ID_SIZE_BYTES
 from egressgate.releaser.parts.tensor_format import EncodedCell
-from egressgate.releaser.sources.table_paths import normalize_table_name
+from egressgate.releaser.stores.table_paths import normalize_table_name
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -210,7 +210,7 @@ class AccumulatorClient:
 
 
 def _encode_cells(row: Mapping[str, Any], opened_sum: OpenReply) -> tuple[bytes, list[EncodedCell]]:
-    from egressgate.releaser.parts.tensor_cells import split_row  # It loads NumPy.
+    from egressgate.releaser.writing.tensor_cells import split_row  # It loads NumPy.
 
     line, cells = split_row(row, opened_sum.schema)
     return line, [cell for cell in cells if normalize_label(cell.layout.column) in opened_sum.vector_columns]

@@ -4,7 +4,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from egressgate.releaser.options import ReadOptions, UnitMatching, UnitType
-from egressgate.releaser.sources.locations import Location, has_url_component
+from egressgate.releaser.stores.locations import Location, has_url_component
 from egressgate.transport.config import Config, TlsConfig, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 

@@ -12,7 +12,7 @@ import msgspec
 
 from egressgate.releaser.parts.summed_format import ROW_ID_SIZE_BYTES
 from egressgate.releaser.parts.tensor_format import CellLayout
-from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.stores.marker import TableSchema
 
 OPEN_PATH, FIND_UNITS_PATH = "/v1/open-sum", "/v1/find-units"
 ADD_ROW_PATH, FLUSH_PATH = "/v1/add-row", "/v1/flush"

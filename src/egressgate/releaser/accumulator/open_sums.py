@@ -20,7 +20,7 @@ from egressgate.releaser.accumulator.rows import RegisterReader, TablePlan
 from egressgate.releaser.accumulator.stored_sum import StoredSum, SumSettings
 from egressgate.releaser.accumulator.timing import CHECKPOINT_INTERVAL_SECONDS
 from egressgate.releaser.parts.summed_format import PartScope, get_summed_part_name
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores.locations import resolve_location
 
 # Two windows of each table always stay, for the hours around midnight. Further ones stay within these limits.
 _MIN_WINDOW_COUNT, _MAX_SUM_COUNT, _MAX_TOTALS_SIZE_BYTES = 2, 256, 512 * 2**20

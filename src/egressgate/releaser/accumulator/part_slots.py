@@ -17,20 +17,20 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, Protocol, cast
 
 from egressgate.errors import FileChangedError, UnavailableError
-from egressgate.releaser.parts.completion import (
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker, read_marker
+from egressgate.releaser.stores.store import FileEntry, Store, build_change_error
+from egressgate.releaser.writing.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
     get_replacement_flag_path,
 )
-from egressgate.releaser.parts.local_day import STAGED_PREFIX, LocalDay
-from egressgate.releaser.parts.part_spool import PartData, download_part
-from egressgate.releaser.parts.store_day import PartUpload, StoreDay
-from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_marker
-from egressgate.releaser.sources.store import FileEntry, Store, build_change_error
+from egressgate.releaser.writing.local_day import STAGED_PREFIX, LocalDay
+from egressgate.releaser.writing.part_spool import PartData, download_part
+from egressgate.releaser.writing.store_day import PartUpload, StoreDay
 
 if TYPE_CHECKING:
-    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.stores.object_store import ObjectStore
 
 _MAX_UPLOAD_COUNT = 3
 _TAIL_SIZE_BYTES = 72  # Of a summed part: its signature and its nonce.

@@ -16,7 +16,7 @@ from egressgate.releaser.parts.tensor_format import EncodedCell
 from egressgate.releaser.register import UnitRegister, list_register_entries, load_register
 from egressgate.releaser.results import QueryDiagnostics, RowStatus
 from egressgate.releaser.row_checks import RowChecker, build_cell_error, encode_lines
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.store import FileEntry
 from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.column_sums import MeasuredUnit, measure_vector

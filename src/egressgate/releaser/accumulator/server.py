@@ -53,7 +53,7 @@ async def _serve_trainers(config: AccumulatorConfig) -> None:
     from egressgate.releaser.accumulator.stored_sum import SumSettings
     from egressgate.releaser.parts.summed_format import UnitRules
     from egressgate.releaser.sources.checksums import count_hashing_threads
-    from egressgate.releaser.sources.locations import resolve_location
+    from egressgate.releaser.stores.locations import resolve_location
 
     def record_certificates() -> None:
         certificate_metrics["certificate_expiry_timestamp_seconds"] = read_expiry_time(config.tls).timestamp()

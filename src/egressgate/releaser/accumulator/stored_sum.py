@@ -16,7 +16,6 @@ from egressgate.releaser.accumulator.messages import OutdatedSumError
 from egressgate.releaser.accumulator.part_slots import PartSlot
 from egressgate.releaser.accumulator.rows import TablePlan
 from egressgate.releaser.accumulator.running_sum import RunningSum
-from egressgate.releaser.parts.completion import includes_file
 from egressgate.releaser.parts.summed_format import (
     PartScope,
     SummedIndex,
@@ -26,7 +25,8 @@ from egressgate.releaser.parts.summed_format import (
     get_summed_part_name,
     read_index,
 )
-from egressgate.releaser.sources.store import FileEntry, StoreOutageError
+from egressgate.releaser.stores.store import FileEntry, StoreOutageError
+from egressgate.releaser.writing.completion import includes_file
 from egressgate.tlog.keys import SigningKey
 
 logger = logging.getLogger(__name__)

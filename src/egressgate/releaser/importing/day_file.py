@@ -7,7 +7,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.store import FileEntry, Store
 
 _ORIGIN_KEY = b"egressgate_import"
 _ROW_GROUP_SIZE_BYTES, _MAX_GROUP_BATCH_COUNT = 16 * 2**20, 256

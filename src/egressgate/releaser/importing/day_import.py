@@ -17,20 +17,20 @@ from egressgate.releaser.importing.day_file import ImportOrigin, read_footer, wr
 from egressgate.releaser.importing.source import TableSnapshot, TableSource, find_column
 from egressgate.releaser.importing.source_errors import convert_source_errors
 from egressgate.releaser.importing.window_filter import WindowFilter
-from egressgate.releaser.parts.completion import PENDING_MARKER_FILE_NAME
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
-from egressgate.releaser.sources.locations import is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
-from egressgate.releaser.sources.store import convert_file_errors, make_outages_retryable
 from egressgate.releaser.sources.table_formats import check_enclosing_directories
-from egressgate.releaser.sources.table_paths import (
+from egressgate.releaser.stores.locations import is_url, resolve_location
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker, check_base_version, read_marker
+from egressgate.releaser.stores.store import convert_file_errors, make_outages_retryable
+from egressgate.releaser.stores.table_paths import (
     TABLES_DIRECTORY_NAME,
     find_table_name,
     normalize_table_name,
 )
 from egressgate.releaser.writer import open_day
+from egressgate.releaser.writing.completion import PENDING_MARKER_FILE_NAME
 
 
 class ImportReport(msgspec.Struct, frozen=True, kw_only=True):

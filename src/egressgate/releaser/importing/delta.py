@@ -21,7 +21,7 @@ from egressgate.releaser.importing.source import (
     choose_batch_row_count,
 )
 from egressgate.releaser.importing.store_options import hide_overridden_variables, open_store_options
-from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.stores.concurrency import map_requests
 
 _PHYSICAL_NAME_KEY, _FIELD_ID_KEY = b"delta.columnMapping.physicalName", b"PARQUET:field_id"
 

@@ -10,7 +10,7 @@ from urllib.parse import parse_qsl
 
 from egressgate.errors import InputError
 from egressgate.releaser.importing.source import TableSource
-from egressgate.releaser.sources.locations import is_url
+from egressgate.releaser.stores.locations import is_url
 from egressgate.transport.redaction import redact_url
 
 _ADDRESS_OPTION_NAMES = (

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from tempfile import NamedTemporaryFile
 from typing import Any, cast
 
-from egressgate.releaser.sources.locations import resolve_location
+from egressgate.releaser.stores.locations import resolve_location
 from egressgate.transport.store_urls import build_clients, parse_url
 
 _SCHEMES = {"gcs": "gs", "abfs": "az", "abfss": "az"}

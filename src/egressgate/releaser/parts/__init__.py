@@ -1,1 +1,1 @@
-"""Encodes the parts that an agent's OutcomeWriter publishes."""
+"""The formats of the parts that `OutcomeWriter` and the accumulator write, and the releaser reads."""

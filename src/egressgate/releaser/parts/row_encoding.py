@@ -12,15 +12,15 @@ import msgspec
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import is_plain_json, pack_vectors, split_json_lines
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
-from egressgate.releaser.parts import part_format
-from egressgate.releaser.parts.part_format import FrameContent
-from egressgate.releaser.sums.cell_text import (
+from egressgate.releaser.cell_text import (
     NARROW_INTEGER_LIMITS,
     ROUNDED_NUMBER_SUFFIX,
     format_cell,
     format_timestamp_count,
     spell_bytes,
 )
+from egressgate.releaser.parts import part_format
+from egressgate.releaser.parts.part_format import FrameContent
 
 _SPACES_BY_WHITESPACE = bytes.maketrans(b"\t\r\n", b"   ")  # Only a vector reference has a tab.
 _MIN_PACKED_LENGTH = 8  # The text of a shorter vector costs the agent no more than a reference.

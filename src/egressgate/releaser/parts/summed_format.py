@@ -19,7 +19,7 @@ from egressgate.errors import InputError, UpgradeNeededError, VerificationError
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.parts.part_format import SUMMED_PART_SUFFIX
 from egressgate.releaser.results import QueryDiagnostics
-from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
+from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 from egressgate.tlog.keys import SigningKey, VerifierKey
 
 SUMMED_PART_FORMAT = 1

@@ -11,8 +11,8 @@ import msgspec
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, normalize_label
-from egressgate.releaser.sources.marker import MAIN_TABLE_KEY, TableSchema
-from egressgate.releaser.sources.table_paths import normalize_table_name
+from egressgate.releaser.stores.marker import MAIN_TABLE_KEY, TableSchema
+from egressgate.releaser.stores.table_paths import normalize_table_name
 
 _MAX_DIMENSION_COUNT = 8
 

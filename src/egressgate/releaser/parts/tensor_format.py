@@ -18,6 +18,7 @@ import msgspec
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, Query
+from egressgate.releaser.cell_text import MAX_UNIT_SIZE_BYTES
 from egressgate.releaser.parts.part_format import (
     FRAME_SIZE_BYTES,
     HEADER,
@@ -26,8 +27,7 @@ from egressgate.releaser.parts.part_format import (
     write_frames,
 )
 from egressgate.releaser.parts.table_schemas import format_name
-from egressgate.releaser.sources.concurrency import submit_call
-from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES
+from egressgate.releaser.stores.concurrency import submit_call
 
 CellType = Literal["float16", "bfloat16", "float32", "float64"]
 ITEM_SIZES_BYTES: dict[CellType, int] = {"float16": 2, "bfloat16": 2, "float32": 4, "float64": 8}

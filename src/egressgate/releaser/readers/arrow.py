@@ -10,7 +10,6 @@ import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import MAX_ARROW_ROW_SIZE_BYTES, Anomaly, Cause
-from egressgate.releaser.parts.pandas_index import METADATA_KEY
 from egressgate.releaser.readers.arrow_columns import ColumnReader, Field, describe_field, open_columns
 from egressgate.releaser.readers.arrow_messages import FileRange, IpcMessage, read_messages
 from egressgate.releaser.readers.arrow_vectors import LocatedColumn, locate_arrow_vectors
@@ -38,6 +37,7 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, StoredCells, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.writing.pandas_index import METADATA_KEY
 
 _DICTIONARY_ID, _DICTIONARY_DATA, _DICTIONARY_IS_DELTA = range(3)  # As in Arrow's Message.fbs.
 _MAX_UNSCANNED_SIZE_BYTES = 128 * 2**20  # Of a file with latency, for which each header costs a request.

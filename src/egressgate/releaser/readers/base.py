@@ -9,12 +9,12 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.parts.pandas_index import find_range_indexes
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.resources import BASE_SIZE_BYTES
+from egressgate.releaser.writing.pandas_index import find_range_indexes
 
 Batches = Iterator[EncodedBatch]
 

@@ -16,7 +16,6 @@ import pyarrow.parquet as pq
 
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.parts.pandas_index import METADATA_KEY
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
@@ -61,6 +60,7 @@ from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.vectors import FLOAT_ELEMENT_TYPES
+from egressgate.releaser.writing.pandas_index import METADATA_KEY
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024

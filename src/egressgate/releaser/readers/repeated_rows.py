@@ -20,19 +20,19 @@ import pyarrow.parquet as pq
 from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts.arrow_types import TEXT_TYPES
-from egressgate.releaser.parts.pandas_index import METADATA_KEY, find_range_indexes
 from egressgate.releaser.readers import arrow, delimited, json_lines
 from egressgate.releaser.readers.arrow_messages import FileRange, read_messages
 from egressgate.releaser.readers.base import DamagedFileError, build_index_columns
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.readers.part_rows import read_comparable_rows
 from egressgate.releaser.readers.segments import attribute_errors, enable_prefetching
-from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import is_unnamed_part
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import Prefetcher
+from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.sums.keys import is_counted_time
 from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.writing.pandas_index import METADATA_KEY, find_range_indexes
 
 # A footer does not show how far a dictionary or a delta encoding expands, so a batch has few rows.
 _PARQUET_BATCH_ROW_COUNT, _PARQUET_BUFFER_SIZE_BYTES = 64, 2**16

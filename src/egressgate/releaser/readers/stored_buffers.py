@@ -16,8 +16,8 @@ from egressgate.releaser._kernel import index_compressed_blocks
 from egressgate.releaser.readers.arrow_messages import read_exactly
 from egressgate.releaser.readers.base import DamagedFileError
 from egressgate.releaser.readers.thrift import encode_varint
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.stores.local_store import open_listed_file
 from egressgate.releaser.sums.vectors import BLOCK_HEADER_SIZE_BYTES, BLOCK_SIZE_BYTES
 
 # Of frames with linked or independent blocks of that size, and no checksums.

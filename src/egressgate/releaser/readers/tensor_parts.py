@@ -8,7 +8,6 @@ import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.parts.tensor_columns import encode_arrow_cell
 from egressgate.releaser.parts.tensor_format import ITEM_SIZES_BYTES, CellLayout, EncodedCell, TensorIndex
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -21,6 +20,7 @@ from egressgate.releaser.sums.vectors import (
     VectorCell,
     load_vectors,
 )
+from egressgate.releaser.writing.tensor_columns import encode_arrow_cell
 
 _ELEMENT_TYPES = {"float16": "e", "bfloat16": "E", "float32": "f", "float64": "d"}  # As in native/clip.h.
 

@@ -1,1 +1,1 @@
-"""Supports the gate's client: estimates, verification of replies, and the scheduler of `releaser serve`."""
+"""Supports the gate's client: estimates, the upload of totals, and the verification of replies."""

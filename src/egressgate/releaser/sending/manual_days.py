@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from egressgate.errors import InputError
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.store import FileEntry
 from egressgate.storage.files import hold_directory_lock, write_state_file
 
 MAX_WINDOW_ATTEMPT_COUNT = 8  # The committed run is among the last, because later runs are not recorded.

@@ -13,7 +13,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.parts.python_cells import LossyTimeError, prepare_cells
 from egressgate.releaser.sources.lengths import find_length
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.store import FileEntry, Store
 
 # Linux maps Python's objects at the top of the address space, which has 47 bits on x86-64 and usually 48 on
 # ARM64. One random 8-byte ID in 2**19 is an aligned address there. A millisecond timestamp has 41 bits.

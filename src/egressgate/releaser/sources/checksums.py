@@ -11,11 +11,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.concurrency import check_cancellation, map_requests, start_request
 from egressgate.releaser.sources.download_log import DownloadLog
-from egressgate.releaser.sources.local_store import open_listed_file, read_listed_range
 from egressgate.releaser.sources.running_digest import RunningDigest
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.stores.concurrency import check_cancellation, map_requests, start_request
+from egressgate.releaser.stores.local_store import open_listed_file, read_listed_range
+from egressgate.releaser.stores.store import FileEntry, Store, convert_file_errors
 
 # Hadoop's .NAME.crc is this magic, a chunk size, and the CRC-32 of each chunk, all of 4 big-endian bytes.
 _HADOOP_MAGIC = b"crc\0"

@@ -19,11 +19,11 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher
 from egressgate.releaser.sources.row_counts import count_rows
+from egressgate.releaser.stores.concurrency import map_requests
 
 _SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.

@@ -10,13 +10,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.day_names import list_other_day_warnings
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
-from egressgate.releaser.sources.locations import Location, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_marker
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.day_names import list_other_day_warnings
+from egressgate.releaser.stores.locations import Location, resolve_location
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker, read_marker
+from egressgate.releaser.stores.store import FileEntry
 
 FileVersions = frozenset[bytes]  # A digest of the name, size and version of each outcome file of a day.
 

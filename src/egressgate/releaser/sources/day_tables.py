@@ -7,7 +7,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.sources.imported_files import check_import_cadence
-from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
+from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 
 
 def split_files_by_table(

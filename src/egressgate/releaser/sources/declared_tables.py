@@ -7,8 +7,8 @@ from collections.abc import Iterable
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.marker import TableSchema, TableSchemas, read_list_file
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.stores.marker import TableSchema, TableSchemas, read_list_file
+from egressgate.releaser.stores.store import FileEntry, Store, convert_file_errors
 
 _NAME_PREFIX = "._egressgate-tables-"  # Every version of the releaser ignores a name that starts with "._".
 _NAME_PATTERN = re.compile(rf"{re.escape(_NAME_PREFIX)}[0-9a-f]{{16}}")

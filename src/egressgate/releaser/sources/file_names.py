@@ -8,8 +8,8 @@ from urllib.parse import unquote
 
 from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, SUMMED_PART_SUFFIX, TABLE_PART_SUFFIX
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME
-from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME
+from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 
 FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable", "egsum"]
 

@@ -7,10 +7,10 @@ from dataclasses import replace
 
 import pyarrow as pa
 
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher
-from egressgate.releaser.sources.store import build_change_error, convert_file_errors
+from egressgate.releaser.stores.local_store import open_listed_file
+from egressgate.releaser.stores.store import build_change_error, convert_file_errors
 
 PREFETCH_SIZE_BYTES = 24 * 2**20
 _MAX_GAP_BYTES = 64  # The header of a tensor part, or the padding before a cell.

@@ -15,21 +15,21 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources import file_names
 from egressgate.releaser.sources.arrow_data import ArrowData, create_memory_file, is_arrow_data
 from egressgate.releaser.sources.checksums import Checksum
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.day_names import find_path_dates, list_day_names
 from egressgate.releaser.sources.declared_tables import read_declarations
 from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.file_names import FileFormat
-from egressgate.releaser.sources.locations import Location
 from egressgate.releaser.sources.lookups import Lookup, create_lookups, run_lookups, select_day_directory
 from egressgate.releaser.sources.manifests import ManifestChecker
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, TableSchema
 from egressgate.releaser.sources.outcome_file import MAX_SMALL_FILE_SIZE_BYTES, OutcomeFile
 from egressgate.releaser.sources.running_digest import RunningDigest
 from egressgate.releaser.sources.scopes import find_outer_scopes, list_inner_scopes
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
-from egressgate.releaser.sources.table_paths import find_table_name
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.day_names import find_path_dates, list_day_names
+from egressgate.releaser.stores.locations import Location
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, TableSchema
+from egressgate.releaser.stores.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.stores.table_paths import find_table_name
 
 __all__ = [
     "FileFormat",

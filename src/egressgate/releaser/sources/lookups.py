@@ -13,14 +13,14 @@ from pathlib import PurePosixPath
 
 from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser.sources import table_formats
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.day_names import is_day_directory
 from egressgate.releaser.sources.file_names import is_ignored_path
-from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.locations import Location, is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.day_names import is_day_directory
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.locations import Location, is_url, resolve_location
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME
+from egressgate.releaser.stores.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
 
 

@@ -9,19 +9,19 @@ from typing import TypeVar
 from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import is_writer_part
 from egressgate.releaser.sources.checksums import Checksum, check_size
-from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.declared_tables import merge_declarations
 from egressgate.releaser.sources.file_names import is_ignored_path
-from egressgate.releaser.sources.marker import (
+from egressgate.releaser.sources.producer_lists import ProducerList, read_producer_list
+from egressgate.releaser.sources.scopes import DirectoryScope
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.marker import (
     MARKER_FILE_NAME,
     Marker,
     TableSchema,
     parse_marker,
     read_list_file,
 )
-from egressgate.releaser.sources.producer_lists import ProducerList, read_producer_list
-from egressgate.releaser.sources.scopes import DirectoryScope
-from egressgate.releaser.sources.store import FileEntry, convert_file_errors
+from egressgate.releaser.stores.store import FileEntry, convert_file_errors
 
 Result = TypeVar("Result")
 

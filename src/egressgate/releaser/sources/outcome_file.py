@@ -13,11 +13,11 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources.bzip2_stream import Bzip2Stream
 from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.file_names import FileFormat
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.prefetch import PrefetchedFile, SegmentRanges
 from egressgate.releaser.sources.range_file import RangeFile
 from egressgate.releaser.sources.running_digest import RunningDigest
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.local_store import open_listed_file
+from egressgate.releaser.stores.store import FileEntry, Store
 
 MAX_SMALL_FILE_SIZE_BYTES = 2**20
 

@@ -15,7 +15,7 @@ import pyarrow as pa
 from egressgate.releaser.sources.download_log import DownloadLog
 from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
 from egressgate.releaser.sources.running_digest import RunningDigest
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.store import FileEntry, Store
 
 DEFAULT_CAPACITY_BYTES = 42 * 2**20  # That of the lowest memory limit.
 # One connection transfers about 2 MiB in the time that a request waits for its first byte.

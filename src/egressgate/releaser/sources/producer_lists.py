@@ -14,11 +14,11 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources import file_names
 from egressgate.releaser.sources.checksums import Checksum, check_size
 from egressgate.releaser.sources.digest_formats import NO_NAME, parse_digests
-from egressgate.releaser.sources.marker import read_list_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.row_counts import count_rows
 from egressgate.releaser.sources.scopes import DirectoryScope
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.stores.marker import read_list_file
+from egressgate.releaser.stores.store import FileEntry
 
 _SIZE_FIELD = re.compile(r"^\d+\s+|\s+\d+$")
 

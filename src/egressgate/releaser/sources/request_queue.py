@@ -8,8 +8,8 @@ import threading
 from collections import deque
 from concurrent.futures import Future
 
-from egressgate.releaser.sources.concurrency import start_request
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.concurrency import start_request
+from egressgate.releaser.stores.store import FileEntry, Store
 
 # At 25 ms for each request, this stays just below the 5,500 reads a second that S3 allows for one prefix.
 _MAX_CONNECTION_COUNT = 128

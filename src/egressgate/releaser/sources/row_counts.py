@@ -9,7 +9,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import HEADER, is_tensor_part
 from egressgate.releaser.parts.tensor_format import read_tensor_index
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.stores.store import convert_file_errors
 
 _BLOCK_SIZE_BYTES = 2**16
 

@@ -10,11 +10,11 @@ from functools import cache
 from typing import NamedTuple
 
 from egressgate.releaser.sources import file_names
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.day_names import is_day_directory
 from egressgate.releaser.sources.lookups import Lookup, find_permitted_file
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME
-from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.day_names import is_day_directory
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME
+from egressgate.releaser.stores.store import FileEntry, Store, convert_file_errors
 
 _CHECKSUM_DIRECTORY_NAME = "checksums"  # Its sidecars describe the directory above it.
 

@@ -10,8 +10,8 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.store import Store, convert_file_errors
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.store import Store, convert_file_errors
 
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _HIVE_WRITE_ID = r"1?\d{7}"  # Not a date, as in base_20270210.

@@ -10,7 +10,7 @@ from decimal import Decimal
 import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.sums.cell_text import (
+from egressgate.releaser.cell_text import (
     MAX_UNIT_SIZE_BYTES,
     OVERSIZED_LABEL,
     ROUNDED_NUMBER_SUFFIX,

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.sums.cell_text import (
+from egressgate.releaser.cell_text import (
     EPOCH,
     FLOAT64_INTEGER_LIMIT,
     VARYING_TEXT_LABEL,

@@ -20,9 +20,9 @@ from egressgate.releaser._kernel import (
     compute_unit_norm,
 )
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.file_ranges import PREFETCH_SIZE_BYTES
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.sums.column_sums import ColumnTotals, MeasuredUnit, measure_vector
 from egressgate.releaser.sums.memory import PayloadBuffer, map_memory
 from egressgate.releaser.sums.part_hashing import PartDigest, PartDigests

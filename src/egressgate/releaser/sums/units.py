@@ -20,7 +20,7 @@ from egressgate.releaser.sums.json_cells import normalize_unit
 from egressgate.releaser.sums.keys import convert_to_unit_text, get_value_type
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import Rows, build_text_array, view_texts
-from egressgate.releaser.sums.unit_pattern import match_pattern
+from egressgate.releaser.unit_pattern import match_pattern
 
 # In the order of UnitFault in native/unit_text.h.
 _FAULT_CAUSES = (

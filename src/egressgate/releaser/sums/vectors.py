@@ -14,9 +14,9 @@ from egressgate.errors import InputError
 from egressgate.releaser._kernel import add_vector
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.file_ranges import read_ranges
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.stores.local_store import open_listed_file
+from egressgate.releaser.stores.store import convert_file_errors
 from egressgate.releaser.sums.rows import Rows
 
 ELEMENT_SIZES = {"e": 2, "E": 2, "f": 4, "d": 8}  # In bytes, for the types of cells that stay in files.

@@ -17,19 +17,19 @@ from pathlib import Path
 from typing import BinaryIO
 
 from egressgate.errors import ConflictError
-from egressgate.releaser.parts.completion import (
+from egressgate.releaser.parts.part_format import is_writer_part
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
+from egressgate.releaser.stores.store import build_change_error, convert_file_errors
+from egressgate.releaser.writing.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
     build_marker,
     find_stored_copy,
     includes_file,
 )
-from egressgate.releaser.parts.part_format import is_writer_part
-from egressgate.releaser.parts.part_spool import PartData
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
-from egressgate.releaser.sources.store import build_change_error, convert_file_errors
+from egressgate.releaser.writing.part_spool import PartData
 from egressgate.storage.files import create_directory, sync_directory
 
 STAGED_PREFIX = (

@@ -28,7 +28,7 @@ from egressgate.releaser.parts.tensor_format import (
     encode_tensors,
     write_tensor_part,
 )
-from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.stores.marker import TableSchema
 
 # NumPy has no bfloat16, so an array holds its bits.
 _STORED_TYPES: dict[CellType, str] = {"float16": "<f2", "bfloat16": "<u2", "float32": "<f4", "float64": "<f8"}

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from egressgate.errors import ConflictError
 from egressgate.releaser.parts.part_format import TRAILER_SIZE_BYTES, is_writer_part
-from egressgate.releaser.parts.part_spool import MAX_MEMORY_SIZE_BYTES, PartData, add_nonce, download_part
 from egressgate.releaser.sources.checksums import compute_sha256_digests
 from egressgate.releaser.sources.declared_tables import merge_declarations, read_declarations
 from egressgate.releaser.sources.file_names import is_ignored_path
-from egressgate.releaser.sources.marker import Marker
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.marker import Marker
+from egressgate.releaser.stores.store import FileEntry, Store
+from egressgate.releaser.writing.part_spool import MAX_MEMORY_SIZE_BYTES, PartData, add_nonce, download_part
 
 # Every version of the releaser ignores a name that starts with "._".
 PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"

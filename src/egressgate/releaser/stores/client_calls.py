@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
-from egressgate.releaser.sources.concurrency import start_request
+from egressgate.releaser.stores.concurrency import start_request
 
 Result = TypeVar("Result")
 

@@ -13,7 +13,7 @@ from typing import Any, BinaryIO, cast
 
 from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import CRC_RESIDUE, TRAILER_SIZE_BYTES
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.store import FileEntry, Store
 
 MAX_MEMORY_SIZE_BYTES = 16 * 2**20
 MAX_PART_SIZE_BYTES = 5000 * 2**20  # Azure's limit for one request. That of S3 is 5 GiB.

@@ -11,9 +11,9 @@ from typing import TYPE_CHECKING, Any
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.cell_text import NARROW_INTEGER_LIMITS
 from egressgate.releaser.parts.table_schemas import format_name
 from egressgate.releaser.sources.lengths import find_length
-from egressgate.releaser.sums.cell_text import NARROW_INTEGER_LIMITS
 
 if TYPE_CHECKING:
     import pyarrow as pa

@@ -29,14 +29,12 @@ from egressgate.node.waiting import open_task_scope
 from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.export_settings import refuse_exported_files
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, MIN_MEMORY_LIMIT_MIB, ReadOptions
 from egressgate.releaser.register import is_current_entry, list_register_entries
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.sending.catch_up import displaces_own_day
-from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
-from egressgate.releaser.sending.estimates import estimate_charges
-from egressgate.releaser.sending.manual_days import ManualAttempt
-from egressgate.releaser.sending.past_days import (
+from egressgate.releaser.scheduling.catch_up import displaces_own_day
+from egressgate.releaser.scheduling.past_days import (
     PastDayMonitor,
     has_no_due_query,
     has_release,
@@ -44,15 +42,17 @@ from egressgate.releaser.sending.past_days import (
     is_withdrawn,
     list_monitored_windows,
 )
-from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
-from egressgate.releaser.sending.sent_days import SentDays
+from egressgate.releaser.scheduling.schedule_metrics import DayState, ScheduleMetrics, count_skips
+from egressgate.releaser.scheduling.sent_days import SentDays
+from egressgate.releaser.sending.due_queries import encode_due_plan, list_cadence_warnings, list_unread_tables
+from egressgate.releaser.sending.estimates import estimate_charges
+from egressgate.releaser.sending.manual_days import ManualAttempt
 from egressgate.releaser.sending.totals_sender import needs_chunks
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
-from egressgate.releaser.sources.export_settings import refuse_exported_files
 from egressgate.releaser.sources.file_names import redact_partition_values
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
-from egressgate.releaser.sources.store import FileEntry
-from egressgate.releaser.sources.table_paths import find_table_name
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, Marker
+from egressgate.releaser.stores.store import FileEntry
+from egressgate.releaser.stores.table_paths import find_table_name
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.timing import PREPARATION_LEAD_SECONDS
 

@@ -6,9 +6,9 @@ import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts import part_format
-from egressgate.releaser.parts.pandas_index import METADATA_KEY, find_range_indexes
 from egressgate.releaser.parts.part_format import FrameContent
 from egressgate.releaser.parts.plan_stamp import STAMP_METADATA_KEY
+from egressgate.releaser.writing.pandas_index import METADATA_KEY, find_range_indexes
 
 _LARGE_TYPES = {
     **dict.fromkeys((pa.string().id, pa.string_view().id), pa.large_string()),

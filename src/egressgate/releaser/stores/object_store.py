@@ -14,13 +14,13 @@ import obstore
 import uvloop  # noqa: F401  # Otherwise a signal handler can find it half imported by the first request.
 from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
 
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.concurrency import map_requests, start_request
-from egressgate.releaser.sources.hedging import Hedger
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, read_marker
-from egressgate.releaser.sources.object_listing import UnconfirmedListingError, fetch_first_page, list_objects
-from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
-from egressgate.releaser.sources.store import (
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.concurrency import map_requests, start_request
+from egressgate.releaser.stores.hedging import Hedger
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME, read_marker
+from egressgate.releaser.stores.object_listing import UnconfirmedListingError, fetch_first_page, list_objects
+from egressgate.releaser.stores.replaced_keys import restore_replaced_keys
+from egressgate.releaser.stores.store import (
     BadRequestError,
     FileEntry,
     TransientStoreError,

@@ -9,10 +9,10 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from egressgate.releaser.sources.client_calls import ClientCalls
-from egressgate.releaser.sources.hedging import Hedger
-from egressgate.releaser.sources.replaced_keys import REPLACEMENT_CHARACTER
-from egressgate.releaser.sources.store import check_file_count
+from egressgate.releaser.stores.client_calls import ClientCalls
+from egressgate.releaser.stores.hedging import Hedger
+from egressgate.releaser.stores.replaced_keys import REPLACEMENT_CHARACTER
+from egressgate.releaser.stores.store import check_file_count
 from egressgate.transport.store_urls import Client, Clients
 
 if TYPE_CHECKING:

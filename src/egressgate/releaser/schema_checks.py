@@ -19,14 +19,14 @@ from egressgate.releaser.parts.plan_stamp import (
     decode_stamp,
     get_stamp_size,
 )
-from egressgate.releaser.parts.tensor_columns import describe_column_type
 from egressgate.releaser.parts.tensor_format import CellLayout, read_tensor_index
-from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.day_tables import describe_table
 from egressgate.releaser.sources.files import FileListing, OutcomeFile
-from egressgate.releaser.sources.marker import MAIN_TABLE_KEY
 from egressgate.releaser.sources.range_file import RangeFile
-from egressgate.releaser.sources.store import convert_file_errors
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.marker import MAIN_TABLE_KEY
+from egressgate.releaser.stores.store import convert_file_errors
+from egressgate.releaser.writing.tensor_columns import describe_column_type
 
 _TYPED_FORMATS = ("parquet", "arrow", "egtable")
 _REMEDY = "correct the plan, or write the day again in an empty directory"

@@ -21,7 +21,6 @@ from egressgate.releaser.parts.arrow_types import (
     is_number_type,
 )
 from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
-from egressgate.releaser.parts.table_encoding import encode_table_frames
 from egressgate.releaser.parts.table_schemas import find_declared_shapes, refuse_unreadable_cells
 from egressgate.releaser.parts.tensor_format import (
     CellLayout,
@@ -31,8 +30,9 @@ from egressgate.releaser.parts.tensor_format import (
     encode_tensors,
     write_tensor_part,
 )
-from egressgate.releaser.sources.marker import TableSchema
+from egressgate.releaser.stores.marker import TableSchema
 from egressgate.releaser.sums.numbers import order_tensor_elements
+from egressgate.releaser.writing.table_encoding import encode_table_frames
 
 _CELL_TYPES: dict[pa.DataType, CellType] = {
     pa.float16(): "float16",
@@ -110,7 +110,7 @@ def _write_declared_cells(
     column: str, cells: pa.ChunkedArray, shapes: Mapping[str, tuple[int, ...]], writer: CellWriter
 ) -> None:
     """Each cell is converted and checked as in a row."""
-    from egressgate.releaser.parts.tensor_cells import encode_cell  # It loads NumPy.
+    from egressgate.releaser.writing.tensor_cells import encode_cell  # It loads NumPy.
 
     def convert_value(value: pa.Scalar, declared_shape: tuple[int, ...] | None) -> object:
         value = value.value if isinstance(value, pa.DictionaryScalar) and value.is_valid else value

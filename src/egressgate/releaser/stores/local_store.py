@@ -9,8 +9,8 @@ from contextlib import contextmanager
 from itertools import islice
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.concurrency import MIN_NETWORK_LATENCY_SECONDS, map_requests
-from egressgate.releaser.sources.store import MAX_FILE_COUNT, FileEntry, build_change_error, check_file_count
+from egressgate.releaser.stores.concurrency import MIN_NETWORK_LATENCY_SECONDS, map_requests
+from egressgate.releaser.stores.store import MAX_FILE_COUNT, FileEntry, build_change_error, check_file_count
 
 MAX_DIRECTORY_DEPTH = 64
 _MAX_DIRECTORY_PATH_COUNT = 64  # Directories that link to each other have a factorial number of paths.

@@ -12,7 +12,7 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.cadence import list_due_names
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date, convert_to_days
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.releaser.sending.past_days import is_settled
+from egressgate.releaser.scheduling.past_days import is_settled
 
 
 def displaces_own_day(

@@ -11,9 +11,9 @@ from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.scheduling.schedule_metrics import ScheduleMetrics
+from egressgate.releaser.scheduling.sent_days import SentDays
 from egressgate.releaser.sending.manual_days import ManualAttempt, read_manual_attempts
-from egressgate.releaser.sending.schedule_metrics import ScheduleMetrics
-from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories
 
 _MIN_EXPIRY_ALERT_DAYS = 7

@@ -9,8 +9,8 @@ import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.entries import ModelVersion
-from egressgate.releaser.sources.store import FileEntry, Store
-from egressgate.releaser.sources.table_paths import TABLES_DIRECTORY_NAME
+from egressgate.releaser.stores.store import FileEntry, Store
+from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1

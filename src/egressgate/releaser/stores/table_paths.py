@@ -4,7 +4,7 @@ from functools import lru_cache
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import validate_table_name
-from egressgate.releaser.sources.day_names import list_day_names
+from egressgate.releaser.stores.day_names import list_day_names
 
 # Because of the underscore, Spark and pyarrow skip it, and no releaser reads it as a part of the main table.
 TABLES_DIRECTORY_NAME = "_tables"

@@ -32,19 +32,9 @@ from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 from msgspec.structs import replace
 
 from egressgate.errors import ConflictError, FileChangedError
-from egressgate.releaser.parts.completion import (
-    PENDING_MARKER_FILE_NAME,
-    build_completion_error,
-    build_marker,
-    build_restored_part,
-    find_stored_copy,
-    get_replacement_flag_path,
-    includes_file,
-)
 from egressgate.releaser.parts.part_format import is_writer_part
-from egressgate.releaser.parts.part_spool import PartData, add_nonce, download_part, spool_part
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.marker import (
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.marker import (
     MARKER_FILE_NAME,
     PENDING_MANIFEST_FORMAT,
     Marker,
@@ -53,16 +43,26 @@ from egressgate.releaser.sources.marker import (
     read_list_file,
     read_marker,
 )
-from egressgate.releaser.sources.store import (
+from egressgate.releaser.stores.store import (
     BadRequestError,
     FileEntry,
     StoreOutageError,
     build_change_error,
     convert_file_errors,
 )
+from egressgate.releaser.writing.completion import (
+    PENDING_MARKER_FILE_NAME,
+    build_completion_error,
+    build_marker,
+    build_restored_part,
+    find_stored_copy,
+    get_replacement_flag_path,
+    includes_file,
+)
+from egressgate.releaser.writing.part_spool import PartData, add_nonce, download_part, spool_part
 
 if TYPE_CHECKING:
-    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.stores.object_store import ObjectStore
 
 _MAX_ATTEMPT_COUNT = 100
 _PENDING_SEAL_MESSAGE = "`outcomes seal` is running or has failed, and may take this part; seal the day again"

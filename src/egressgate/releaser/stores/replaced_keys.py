@@ -7,8 +7,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import cache
 
-from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.stores.concurrency import map_requests
+from egressgate.releaser.stores.store import FileEntry, Store
 
 REPLACEMENT_CHARACTER = "\ufffd"
 _CODE_POINTS = range(0xFFFD, 0x10000)

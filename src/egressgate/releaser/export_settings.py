@@ -12,10 +12,10 @@ from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.parts.part_format import is_writer_part
-from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.schema_checks import has_summable_types, is_checked_part
 from egressgate.releaser.sources.imported_files import IMPORT_FILE_NAMES
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.schema_checks import has_summable_types, is_checked_part
+from egressgate.releaser.stores.concurrency import map_requests
 
 _EQUAL_ROWS_REMEDY = (
     "An exporter that ran twice would double the totals: set row_id_column, or set equal_rows in "

@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING
 from urllib.parse import unquote, urlsplit
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.store import Store
+from egressgate.releaser.stores.local_store import LOCAL_STORE
+from egressgate.releaser.stores.store import Store
 from egressgate.transport.redaction import URL_PREFIX, redact_url
 
 if TYPE_CHECKING:
-    from egressgate.releaser.sources.client_calls import ClientCalls
+    from egressgate.releaser.stores.client_calls import ClientCalls
 
 Location = str | PathLike[str]
 
@@ -68,7 +68,7 @@ def _resolve_store_url(
     text: str, open_stores: dict[Hashable, Store], calls: "ClientCalls | None"
 ) -> tuple[Store, str]:
     # Only a URL pays for the import of the client.
-    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.stores.object_store import ObjectStore
     from egressgate.transport.store_urls import parse_url
 
     url, path = parse_url(text)

@@ -16,9 +16,9 @@ from egressgate.node.logs import configure_logging, log_version
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
+from egressgate.releaser.scheduling.scheduler import Scheduler
+from egressgate.releaser.scheduling.sent_days import prepare_sent_days_file
 from egressgate.releaser.sending.manual_days import get_manual_days_file
-from egressgate.releaser.sending.scheduler import Scheduler
-from egressgate.releaser.sending.sent_days import prepare_sent_days_file
 from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http

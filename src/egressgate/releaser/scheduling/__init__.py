@@ -1,0 +1,1 @@
+"""`releaser serve`: which days are due, and when each is read and sent."""

@@ -1,0 +1,1 @@
+"""Converts an agent's rows to parts, and publishes them, for `OutcomeWriter`."""
