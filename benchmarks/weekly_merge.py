@@ -18,7 +18,9 @@ import functools
 import json
 import multiprocessing
 import os
+import pickle
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -38,6 +40,7 @@ from benchmarks import fleet_measurements as measure
 from benchmarks import workload
 from benchmarks.adapter_night.inputs import STATISTIC_COUNT, build_shapes
 from benchmarks.adapter_night.roofline import measure_rates
+from benchmarks.scripted_adapters import wait_for_copies
 from benchmarks.scripted_site import Vendor
 from egressgate.aggregator import (
     describe_version,
@@ -76,6 +79,7 @@ NIGHTS_VARIABLE = "WEEKLY_MERGE_NIGHTS"
 UNIT_COUNT = 1000  # In each release.
 EPSILON = "100"
 TIMEOUT_SECONDS = 900
+SUMS_FILE_NAME = "sums.pickle"
 
 Sums = dict[tuple[str, int], NDArray[np.int64]]  # In grid units, by query and by the sites' number of nights.
 
@@ -315,26 +319,45 @@ def compute_roofline_seconds(directory: Path, plan_toml: bytes, slots: range) ->
     return night_seconds * sum(map(get_night_count, slots)) / count_usable_cores()
 
 
-def measure_week(cluster: Cluster, arguments: argparse.Namespace) -> dict[str, object]:
+def select_plan(arguments: argparse.Namespace) -> bytes:
     if arguments.rank:
-        plan_toml = build_adapter_plan(arguments.rank, arguments.encoding or "int8")
-    elif arguments.tensors:
-        plan_toml = build_tensor_plan(arguments.values, arguments.tensors, arguments.encoding or "int8")
-    elif arguments.values:
-        plan_toml = build_wide_plan(arguments.values, arguments.encoding or "int64")
-    else:
-        plan_toml = workload.build_plan_toml()
-    directory, slots = cluster.directory / "vendor", range(1, arguments.sites + 1)  # Slot 0 is a real site.
-    sums = deliver_fleet(directory, plan_toml, slots)
+        return build_adapter_plan(arguments.rank, arguments.encoding or "int8")
+    if arguments.tensors:
+        return build_tensor_plan(arguments.values, arguments.tensors, arguments.encoding or "int8")
+    if arguments.values:
+        return build_wide_plan(arguments.values, arguments.encoding or "int64")
+    return workload.build_plan_toml()
+
+
+def deliver_week(directory: Path, slots: range, arguments: argparse.Namespace) -> None:
+    """Leave a stopped cluster in `directory`, with the expected sums."""
+    cluster = start_cluster(directory, ClusterOptions(site_count=1, shard_count=arguments.shards))
+    try:
+        sums = deliver_fleet(directory / "vendor", plan_toml := select_plan(arguments), slots)
+        (directory / SUMS_FILE_NAME).write_bytes(pickle.dumps(sums))
+        if arguments.dtype:
+            (plan_file := directory / "plan.toml").write_bytes(plan_toml)
+            time_command(cluster, arguments.program, "init", "--plan", plan_file, "--dtype", arguments.dtype)
+        wait_for_copies(cluster.get_status())
+    finally:
+        cluster.stop_nodes()
+
+
+def copy_node_file(source: str, target: str) -> None:
+    """A complete payload file is never modified, so the copies share it."""
+    (os.link if Path(source).parent.name.startswith("payloads") else shutil.copy2)(source, target)
+
+
+def measure_week(cluster: Cluster, slots: range, arguments: argparse.Namespace) -> dict[str, object]:
+    directory, plan_toml = cluster.directory / "vendor", select_plan(arguments)
     (recipe_file := directory / "recipe.toml").write_text(arguments.recipe)
-    if arguments.dtype:
-        (plan_file := directory / "plan.toml").write_bytes(plan_toml)
-        time_command(cluster, arguments.program, "init", "--plan", plan_file, "--dtype", arguments.dtype)
     time.sleep(5)  # The replicas' repairs and index writes finish meanwhile.
     result = {"roofline_seconds": round(compute_roofline_seconds(cluster.directory, plan_toml, slots), 2)}
     result |= time_command(cluster, arguments.program, "merge", "--label", "week", "--recipe", recipe_file)
     result |= time_command(cluster, arguments.program, "verify")
-    check_version(directory / "operator.toml", plan_toml, sums, slots)
+    if not arguments.no_reference:
+        sums = pickle.loads((cluster.directory / SUMS_FILE_NAME).read_bytes())
+        check_version(directory / "operator.toml", plan_toml, sums, slots)
     return result
 
 
@@ -347,17 +370,25 @@ def main() -> None:
     parser.add_argument("--encoding", choices=("int8", "int16", "int64"))
     own_program = Path(sys.executable).with_name("egressgate")
     parser.add_argument("--program", type=Path, default=own_program, help="another checkout's operator")
-    parser.add_argument("--node-directory", type=Path, help="default: TMPDIR, which has the merge's spool")
+    parser.add_argument(
+        "--node-directory", type=Path, help="on the file system of any --cache; default: TMPDIR"
+    )
     parser.add_argument("--recipe", default="", help="TOML with an optimizer, a weighting or an algorithm")
     parser.add_argument("--tensors", type=int, help="with --values: one adapter of this many tensors")
     parser.add_argument("--nights", type=int, default=0, help="the same for every site")
     parser.add_argument("--dtype", help="run `model init` with it first")
+    parser.add_argument("--cache", type=Path, help="keep the delivered week here, for runs with equal sizes")
+    parser.add_argument("--no-reference", action="store_true", help="leave the check to `model verify`")
     arguments = parser.parse_args()
     os.environ[NIGHTS_VARIABLE] = str(arguments.nights)
-    with tempfile.TemporaryDirectory(prefix="weekly-merge-", dir=arguments.node_directory) as directory:
-        cluster = start_cluster(Path(directory), ClusterOptions(site_count=1, shard_count=arguments.shards))
+    slots = range(1, arguments.sites + 1)  # Slot 0 is a real site.
+    with tempfile.TemporaryDirectory(prefix="weekly-merge-", dir=arguments.node_directory) as name:
+        if not (cache := arguments.cache or Path(name, "delivered")).exists():
+            deliver_week(cache, slots, arguments)
+        cluster = Cluster(shutil.copytree(cache, Path(name, "merged"), copy_function=copy_node_file))
         try:
-            print(json.dumps(measure_week(cluster, arguments)))
+            cluster.restart_nodes()
+            print(json.dumps(measure_week(cluster, slots, arguments)))
         finally:
             cluster.stop_nodes()
 

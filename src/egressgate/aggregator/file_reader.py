@@ -134,7 +134,9 @@ def record_failure(read: SiteRead, source: ReleaseFile, error: VerificationError
     read.error = error
     if isinstance(error, NotFoundError):
         read.missing_file_positions.add((source.generation, source.log_index))
-        read.error = UnavailableError(f"{error}; the site's gate refills it, or logs its loss")
+        read.error = UnavailableError(
+            f"{error}; unless it has just been erased, the site's gate refills it, or logs its loss"
+        )
 
 
 async def download_release_file(

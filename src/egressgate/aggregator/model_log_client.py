@@ -206,7 +206,7 @@ class ModelLogClient:
         return await self._download_files(version, stored, stored.state_files)
 
     async def fetch_files(self, version: LoggedVersion) -> ModelFiles:
-        return ModelFiles(await self.fetch_model(version), bytes(await self.fetch_optimizer_state(version)))
+        return ModelFiles(await self.fetch_model(version), await self.fetch_optimizer_state(version))
 
     async def _download_files(
         self, version: LoggedVersion, stored: FileVersion | None, files: Sequence[PayloadFile]

@@ -6,13 +6,13 @@ import os
 import random
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
 from egressgate.aggregator.file_reader import (
-    MAX_CONCURRENT_FILE_COUNT,
     ReleaseFile,
     copy_bytes,
     record_failure,
@@ -33,7 +33,7 @@ from egressgate.lineage.stripes import (
     ScanOutput,
     ScanResult,
     count_segments,
-    iterate_reads,
+    iterate_steps,
 )
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.transport.call_history import CallHistory
@@ -45,6 +45,7 @@ from egressgate.transport.transfer_window import TransferWindow
 
 MIN_BYTES_PER_PROCESS = 96 * 2**20  # A process takes about as long to start as these take to read or write.
 MIN_CHUNKS_PER_PROCESS = 2  # Of each payload. Two processes read the chunk at their boundary.
+CONCURRENT_RANGE_COUNT = 8  # Of one process. They cover the latency of an object store.
 
 
 class PayloadReadError(UnavailableError):
@@ -164,10 +165,17 @@ async def _scan_columns(
     segments = range(*(segment_count * bound // job.process_count for bound in (index, index + 1)))
     output = ScanOutput(buffer[job.process_count :], *job.shape)
     reader = _RangeReader(session, job, spool)
-    for ranges in iterate_reads(job.scan, job.integer_sizes_bytes, job.value_count, segments, output):
-        await reader.fill_ranges(ranges)
-        buffer[index] += sum(len(item.target) for item in ranges)
-        report_reads(buffer)
+    with ThreadPoolExecutor(1) as executor:
+        computation: Future[None] | None = None
+        for step in iterate_steps(job.scan, job.integer_sizes_bytes, job.value_count, segments, output):
+            await reader.fill_ranges(step.ranges)
+            if computation is not None:
+                computation.result()  # No request of this reader is in flight.
+            computation = executor.submit(step.compute)
+            buffer[index] += sum(len(item.target) for item in step.ranges)
+            report_reads(buffer)
+        if computation is not None:
+            computation.result()
     return [read for read in reader.reads.values() if read.error is not None]
 
 
@@ -187,7 +195,7 @@ class _RangeReader:
             for mirror in {enrolment.mirror for enrolment in job.enrolments.values() if enrolment.mirror}
         }
         self._windows = [
-            TransferWindow(max_range_length=MAX_SITE_CHUNK_COUNT) for _ in range(MAX_CONCURRENT_FILE_COUNT)
+            TransferWindow(max_range_length=MAX_SITE_CHUNK_COUNT) for _ in range(CONCURRENT_RANGE_COUNT)
         ]
 
     async def fill_ranges(self, ranges: Sequence[PayloadRange]) -> None:

@@ -30,6 +30,7 @@ from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_claims import list_claims
 from egressgate.lineage.version_builder import Parent
 from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
+from egressgate.transport.progress import progress_listener
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
 MAX_ATTEMPT_COUNT = 16
@@ -169,6 +170,7 @@ async def open_parent(session: Session, history: History, parent_version: int) -
     model = await client.fetch_model(parent) if parent else EMPTY_MODEL_FILES.model
 
     async def fetch_state() -> bytearray:
+        progress_listener.set(None)  # For this task, whose line would alternate with that of the block.
         return await client.fetch_optimizer_state(parent) if parent else bytearray()
 
     download = asyncio.create_task(fetch_state())

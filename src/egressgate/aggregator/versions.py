@@ -42,7 +42,7 @@ from egressgate.lineage.algorithms import (
     PUBLISH_ALGORITHM,
 )
 from egressgate.lineage.manifest import Manifest, compute_staleness
-from egressgate.lineage.merge import compute_shares, resolve_recipe
+from egressgate.lineage.merge import ModelLimitError, compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_files, build_published_files, drop_tensors
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import WeightType
@@ -51,7 +51,6 @@ from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.version_builder import (
     MergeInput,
     MergeOutput,
-    ModelFullError,
     VersionHeader,
     build_merge,
     build_payload,
@@ -376,7 +375,7 @@ async def _compute_bounded_merge(
             ]
             source = source.omit_sites({read.slot for read in error.reads})
             continue
-        except ModelFullError as error:
+        except ModelLimitError as error:
             slots, reason = error.slots, str(error)
             source = source.omit_sites(slots)
         else:

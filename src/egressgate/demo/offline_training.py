@@ -7,7 +7,7 @@ from pathlib import Path
 
 from egressgate.demo import task
 from egressgate.ledger.canonical import compute_digest
-from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
+from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
@@ -54,7 +54,7 @@ def train_offline(training: Training, mechanism: Mechanism, scratch_file: Path) 
                         payload=payload,
                     )
                     releases.append(release)
-        parent = ParentFiles(*(files or EMPTY_MODEL_FILES))
+        parent = files or EMPTY_MODEL_FILES
         selection = Selection(group_by_definition(releases, plans))
         screen_updates(selection, parent.model, training.recipe, {})
         files = compute_model(selection.definitions, parent, training.recipe)

@@ -4,13 +4,13 @@
 """
 
 import math
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Collection, Mapping
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from egressgate.errors import InputError
 from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage import estimator, pooling
 from egressgate.lineage.algorithms import MERGE_ALGORITHM, is_wide_update
@@ -20,7 +20,13 @@ from egressgate.lineage.matrices import GroupSums
 from egressgate.lineage.model_file import convert_weights
 from egressgate.lineage.model_metadata import WeightType, list_tensor_headers, read_model_metadata
 from egressgate.lineage.optimizers import convert_to_direction, load_state
-from egressgate.lineage.precision import WEIGHT_SIZES_BYTES, drain_files, read_weight_type, restore_weights
+from egressgate.lineage.precision import (
+    WEIGHT_SIZES_BYTES,
+    drain_files,
+    exceeds_type,
+    read_weight_type,
+    restore_weights,
+)
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definition, Definitions, Mask, Selection
 from egressgate.lineage.releases import DeferralAllowance
@@ -33,9 +39,12 @@ TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
 
 
-class ParentFiles(NamedTuple):
-    model: bytes
-    optimizer_state: bytes | bytearray = b""  # A merge empties a `bytearray` once it has copied it.
+class ModelLimitError(InputError):
+    """The model cannot hold the update of a definition that the sites of `slots` release."""
+
+    def __init__(self, message: str, slots: Collection[int] = ()) -> None:
+        super().__init__(message)
+        self.slots = slots
 
 
 def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
@@ -97,15 +106,17 @@ def screen_updates(
 
 def compute_model(
     definitions: Definitions,
-    parent: ParentFiles,
+    parent: ModelFiles,
     recipe: Recipe,
     streamed_means: dict[str, Floats] | None = None,
+    weight_type: WeightType | None = None,
 ) -> ModelFiles:
     """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero.
 
-    It empties `streamed_means`, the result of `aggregate_wide_updates`.
+    It empties `streamed_means`, the result of `aggregate_wide_updates`. The default type is the parent's.
     """
-    definitions, weight_type = select_inputs(definitions, recipe), read_weight_type(parent.optimizer_state)
+    definitions = select_inputs(definitions, recipe)
+    weight_type = weight_type or read_weight_type(parent.optimizer_state)
     tensors, state = view_tensors(parent.model), load_state(parent.optimizer_state, recipe)
     restore_weights(tensors, state)
     for definition in _select_updates(definitions):
@@ -124,10 +135,17 @@ def compute_model(
             del weights
         else:
             step += 0.0  # The sum of zero and -0.0 is 0.0.
+        if weight_type != "float64" and exceeds_type(step, weight_type):
+            raise ModelLimitError(
+                f"the step would take a weight of query {definition.query.name[:80]!r} outside the range of "
+                f"{weight_type}. Lower the recipe's learning_rate, or discard those sites' releases with "
+                "--exclude-site",
+                definition.slots,
+            )
         tensors[digest] = step
         del step  # `drain_files` frees each tensor once it is copied.
     metadata = msgspec.structs.replace(read_model_metadata(parent.model), optimizer=recipe.optimizer_settings)
-    return drain_files(tensors, state, metadata, weight_type)
+    return drain_files(tensors, state, metadata, weight_type, parent.optimizer_state)
 
 
 def _convert_to_step(mean: Floats, definition: Definition, state: Tensors, recipe: Recipe) -> None:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from egressgate.errors import InputError, NotFoundError
 from egressgate.limits import MAX_MODEL_BYTES
+from egressgate.lineage.matrices import list_column_ranges
 from egressgate.lineage.model_metadata import (
     DIGEST_PATTERN,
     ModelMetadata,
@@ -22,10 +23,10 @@ from egressgate.lineage.model_metadata import (
     read_model_metadata,
 )
 from egressgate.lineage.precision import (
-    MAX_WEIGHTS,
     WEIGHT_SIZES_BYTES,
     choose_weight_type,
     drain_files,
+    exceeds_type,
     read_weight_type,
     restore_weights,
 )
@@ -76,14 +77,10 @@ def extract_query(model: bytes, query_name: str, layout: QueryLayout) -> bytes:
             f"{layout.definition_sha256}; the vendor adds them with `model init`, `model publish` or a merge"
         )
     if weights.dtype != BFLOAT16:
-        if _exceeds_type(weights, "float32"):
+        if exceeds_type(weights, "float32"):
             raise InputError(f"the weights of query {query_name!r} exceed float32; pull the whole model")
         weights = weights.astype(np.float32, copy=False)
     return encode_model(_split_weights(weights, layout) or {query_name: weights}, {"format": "pt"})
-
-
-def _exceeds_type(weights: NDArray[Any], weight_type: WeightType) -> bool:
-    return bool(max(weights.max(initial=0), -weights.min(initial=0)) > MAX_WEIGHTS[weight_type])
 
 
 def _split_weights(weights: NDArray[Any], layout: QueryLayout) -> Tensors:
@@ -160,7 +157,8 @@ def build_published_files(
         plan, given, _Model(parent_tensors, read_model_metadata(parent_model)), weight_type
     )
     _carry_over_weights(published.tensors, whole_parent or parent)
-    return check_file_sizes(drain_files(published.tensors, state, published.metadata, weight_type))
+    files = drain_files(published.tensors, state, published.metadata, weight_type, parent.optimizer_state)
+    return check_file_sizes(files)
 
 
 def _carry_over_weights(tensors: Tensors, parent: ModelFiles) -> None:
@@ -170,8 +168,11 @@ def _carry_over_weights(tensors: Tensors, parent: ModelFiles) -> None:
     new_digests = filter(DIGEST_PATTERN.fullmatch, tensors.keys() - rounded.keys())
     for name, source in itertools.product(new_digests, sources):
         if (weights := tensors[name]).size == rounded[source].size:
-            source_weights = convert_weights(source, rounded[source], weights.size)
-            if np.array_equal(source_weights.ravel(), weights.ravel()):
+            values, source_values = weights.reshape(-1), rounded[source].reshape(-1)
+            if all(
+                np.array_equal(convert_weights(source, source_values[part], len(values[part])), values[part])
+                for part in list_column_ranges(values[None])
+            ):
                 tensors[name] = unrounded[source].reshape(weights.shape)
 
 
@@ -257,7 +258,7 @@ def _complete_model(
     for digest, (name, size) in updates.items():
         tensor = tensors.pop(name) if name in given else tensors.get(digest, np.zeros(size))
         tensors[digest] = convert_weights(name, tensor, size)
-        if (name in given or digest in given) and _exceeds_type(tensors[digest], weight_type):
+        if (name in given or digest in given) and exceeds_type(tensors[digest], weight_type):
             raise InputError(f"the tensor of {name} has a value outside the range of {weight_type}")
     return _Model(tensors, replace(metadata, queries=metadata.queries | layouts))
 

@@ -134,7 +134,7 @@ class ModelLedger(LogState, kw_only=True):
         else:
             verify_model_digest(manifest, compute_digest(version.model))
             if version.format > 1:
-                verify_state_digest(version.model, compute_payload_digest(version.files.optimizer_state))
+                verify_state_digest(version.model, compute_payload_digest(version.optimizer_state or b""))
         self.versions += (
             LoggedVersion(self.size, entry, manifest, version.release_count, version.optimizer or None),
         )

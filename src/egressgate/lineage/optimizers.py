@@ -18,17 +18,13 @@ _STATE_NAMES = {"sgd": ("momentum_buffer",), "adam": ("exp_avg", "exp_avg_sq", "
 
 
 def load_state(parent_state: bytes | bytearray, recipe: Recipe) -> Tensors:
-    """Return a copy of the weights and the state that `recipe` continues. Another optimizer starts at zero.
+    """Return the weights and the state that `recipe` continues. Another optimizer starts at zero.
 
-    A `bytearray` is emptied, because Adam's state has twice the size of the weights.
+    They are writable, and for a `bytearray` they are its views.
     """
     suffixes = (WEIGHTS_SUFFIX, *(_STATE_NAMES[recipe.optimizer] if recipe.optimizer_settings else ()))
     views = view_tensors(parent_state) if parent_state else {}
-    state = {key: view.astype(np.float64) for key, view in views.items() if key.endswith(suffixes)}
-    views.clear()
-    if isinstance(parent_state, bytearray):
-        parent_state.clear()
-    return state
+    return {key: np.require(view, np.float64, "W") for key, view in views.items() if key.endswith(suffixes)}
 
 
 def convert_to_direction(gradient: Floats, state: Tensors, definition_sha256: str, recipe: Recipe) -> None:

@@ -17,8 +17,9 @@ from egressgate.lineage.model_metadata import (
     WeightType,
     list_tensor_headers,
     read_header_metadata,
+    read_model_metadata,
 )
-from egressgate.lineage.tensor_files import BFLOAT16, Tensors, drain_tensors
+from egressgate.lineage.tensor_files import BFLOAT16, Tensors, drain_tensors, update_tensors
 from egressgate.lineage.version_payload import ModelFiles, compute_state_digest
 
 MAX_DEFAULT_FLOAT64_VALUE_COUNT = 2**24
@@ -36,8 +37,17 @@ def choose_weight_type(value_count: int) -> WeightType:
     return "float64" if value_count <= MAX_DEFAULT_FLOAT64_VALUE_COUNT else "float32"
 
 
+def exceeds_type(weights: NDArray[Any], weight_type: WeightType) -> bool:
+    return bool(max(weights.max(initial=0), -weights.min(initial=0)) > MAX_WEIGHTS[weight_type])
+
+
 def read_weight_type(state: bytes | bytearray) -> WeightType:
     return cast(WeightType, read_header_metadata(state).get(_TYPE_KEY, "float64") if state else "float64")
+
+
+def is_empty_model(model: bytes) -> bool:
+    """Return whether `model` has neither a tensor nor a state, which could name its type."""
+    return not list_tensor_headers(model) and read_model_metadata(model).optimizer_state_sha256 is None
 
 
 def find_widest_weight_type(model: bytes) -> WeightType:
@@ -55,25 +65,32 @@ def restore_weights(tensors: Tensors, state: Tensors) -> None:
 
 
 def drain_files(
-    tensors: Tensors, state: Tensors, metadata: ModelMetadata, weight_type: WeightType
+    tensors: Tensors,
+    state: Tensors,
+    metadata: ModelMetadata,
+    weight_type: WeightType,
+    parent_state: bytes | bytearray = b"",
 ) -> ModelFiles:
-    """Encode the model `tensors`, whose weights are float64, and the optimizer's `state`. Empty both."""
+    """Encode the model `tensors`, whose weights are float64, and the optimizer's `state`. Empty both.
+
+    No weight may exceed `weight_type`. The result may be an overwritten `parent_state`.
+    """
     state_metadata = None if weight_type == "float64" else {_TYPE_KEY: str(weight_type)}
     for name in list(tensors) if state_metadata else ():
         if DIGEST_PATTERN.fullmatch(name) and tensors[name].dtype == np.float64:
             state[name + WEIGHTS_SUFFIX] = tensors[name]
             tensors[name] = _round_weights(tensors[name], weight_type)
-    encoded_state = drain_tensors(state, state_metadata) if state or state_metadata else b""
+    encoded_state = update_tensors(parent_state, state, state_metadata) if state or state_metadata else b""
     metadata = replace(metadata, optimizer_state_sha256=compute_state_digest(encoded_state))
     return ModelFiles(drain_tensors(tensors, metadata.encode_header()), encoded_state)
 
 
 def _round_weights(weights: NDArray[Any], weight_type: WeightType) -> NDArray[Any]:
-    """Round to nearest even, through float32 as PyTorch does. It saturates, so no update fails a merge."""
-    values, limit = weights.reshape(-1), MAX_WEIGHTS[weight_type]
+    """Round to nearest even, through float32 as PyTorch does."""
+    values = weights.reshape(-1)
     rounded = np.empty(len(values), np.float32 if weight_type == "float32" else np.uint16)
     for columns in list_column_ranges(values[None]):
-        part = values[columns].clip(-limit, limit).astype(np.float32)
+        part = values[columns].astype(np.float32)
         bits = part.view(np.uint32)
         rounded[columns] = part if weight_type == "float32" else (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
     return (rounded if weight_type == "float32" else rounded.view(BFLOAT16)).reshape(weights.shape)

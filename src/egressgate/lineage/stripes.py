@@ -6,6 +6,7 @@ result depends on the stripes, the batches of sites or the processes. `_payload_
 
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -71,14 +72,21 @@ class PayloadRange(NamedTuple):
     target: memoryview
 
 
+class ScanStep(NamedTuple):
+    """The caller fills `ranges`, and then calls `compute`. It may fill the next step's during that call."""
+
+    ranges: list[PayloadRange]
+    compute: Callable[[], None]
+
+
 def count_segments(value_count: int) -> int:
     return -(-value_count // SEGMENT_VALUE_COUNT)
 
 
-def iterate_reads(
+def iterate_steps(
     scan: Scan, integer_sizes_bytes: Integers, value_count: int, segments: range, output: ScanOutput
-) -> Iterator[list[PayloadRange]]:
-    """Compute `segments` of `output`. The caller fills each list of ranges before it requests the next."""
+) -> Iterator[ScanStep]:
+    """Yield the steps that compute `segments` of `output`."""
     boundaries = np.append(scan.starts, len(integer_sizes_bytes)).astype(np.int64)
     lengths, center_groups = np.diff(boundaries), scan.center_groups.astype(np.int64)
     is_center = np.repeat(np.isin(np.arange(len(lengths)), center_groups), lengths)
@@ -91,7 +99,7 @@ def iterate_reads(
     length = -(-len(segments) // stripe_count)
     batches = _list_batches(other_sizes_bytes * length)
     batch_bytes = max(int(other_sizes_bytes[batch.start : batch.stop].sum()) for batch in batches)
-    memory = np.empty(length * (center_bytes + batch_bytes), np.uint8).data
+    memory = np.empty(length * (center_bytes + 2 * batch_bytes), np.uint8).data
     center = np.zeros(length * SEGMENT_VALUE_COUNT)
     # As for `add_payloads`: no descriptor, an offset in `memory`, and the size of an integer.
     locations = np.column_stack([np.full((len(is_center), 2), -1), integer_sizes_bytes])
@@ -112,16 +120,23 @@ def iterate_reads(
         end_segment = min(first_segment + length, segments.stop)
         start, end = first_segment * SEGMENT_VALUE_COUNT, end_segment * SEGMENT_VALUE_COUNT
         width, squares = min(end, value_count) - start, output.squares[first_segment:end_segment]
-        total, stripe = output.total[start:end], (memory, locations, boundaries, scan.counts, width)
+        total = output.total[start:end]
+        stripe = (memory, locations, boundaries, scan.counts, width, center, squares)
         if len(center_groups):
-            yield allocate_rows(center_rows, 0, start, width)
-            compute_center(*stripe, center, squares, center_groups)
-        for batch in batches:
+            ranges = allocate_rows(center_rows, 0, start, width)
+            yield ScanStep(ranges, partial(compute_center, *stripe, center_groups))
+        for index, batch in enumerate(batches):
             rows = np.arange(boundaries[batch.start], boundaries[batch.stop])
-            yield allocate_rows(rows[~is_center[rows]], length * center_bytes, start, width)
-            add_groups(*stripe, center, squares, batch.start, batch.stop, scan.factors, total)
-        if scan.center_factor:
-            total[:width] += center[:width] * scan.center_factor
+            offset = length * (center_bytes + index % 2 * batch_bytes)
+            ranges = allocate_rows(rows[~is_center[rows]], offset, start, width)
+            yield ScanStep(ranges, partial(add_groups, *stripe, batch.start, batch.stop, scan.factors, total))
+        # This step also keeps the next stripe's ranges from overwriting those of the last batch.
+        yield ScanStep([], partial(_add_center, total[:width], center[:width], scan.center_factor))
+
+
+def _add_center(total: Floats, center: Floats, factor: float) -> None:
+    if factor:
+        total += center * factor
 
 
 def _compute_sizes_bytes(integer_sizes_bytes: Integers, value_count: int) -> Integers:

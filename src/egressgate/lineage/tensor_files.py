@@ -37,7 +37,30 @@ def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] |
 
 
 def drain_tensors(tensors: Tensors, metadata: dict[str, str] | None = None) -> bytes:
-    """Like `encode_model`, but remove each tensor from `tensors` once it is copied.
+    """Like `encode_model`, but remove each tensor from `tensors` once it is copied."""
+    (header, names), output = _encode_header(tensors, metadata), io.BytesIO()
+    output.write(header)
+    for tensor in map(tensors.pop, names):
+        output.write(np.ascontiguousarray(tensor, tensor.dtype.newbyteorder("<")).data)
+    return output.getvalue()
+
+
+def update_tensors(
+    file: bytes | bytearray, tensors: Tensors, metadata: dict[str, str] | None
+) -> bytes | bytearray:
+    """Like `drain_tensors`, but overwrite and return `file` if it is a `bytearray` with the same header.
+
+    A tensor may be the view of its own name in `file`, which then needs no copy.
+    """
+    if not (isinstance(file, bytearray) and file.startswith(_encode_header(tensors, metadata)[0])):
+        return drain_tensors(tensors, metadata)
+    for name, view in view_tensors(file).items():
+        view[...] = tensors.pop(name)
+    return file
+
+
+def _encode_header(tensors: Tensors, metadata: dict[str, str] | None) -> tuple[bytes, list[str]]:
+    """Also return the names in the order of their values.
 
     The library holds two copies of all values at once, so it only orders the header and names its types.
     """
@@ -53,18 +76,15 @@ def drain_tensors(tensors: Tensors, metadata: dict[str, str] | None = None) -> b
         if header[name]["dtype"] == "F4":
             shape[-1] *= 2
         header[name] |= {"shape": shape, "data_offsets": [offset, offset := offset + tensors[name].nbytes]}
-    text, output = msgspec.json.encode(header), io.BytesIO()
+    text = msgspec.json.encode(header)
     text += b" " * (-len(text) % 8)
-    output.write(len(text).to_bytes(8, "little") + text)
-    for tensor in map(tensors.pop, names):
-        output.write(np.ascontiguousarray(tensor, tensor.dtype.newbyteorder("<")).data)
-    return output.getvalue()
+    return len(text).to_bytes(8, "little") + text, names
 
 
-def decode_model(model: bytes) -> Tensors:
+def decode_model(model: bytes | bytearray) -> Tensors:
     """Return writable copies of the tensors."""
     try:
-        views = deserialize(model)  # type: ignore[no-untyped-call]
+        views = deserialize(bytes(model))  # type: ignore[no-untyped-call]
     except SafetensorError as error:
         raise InputError(f"the model is not a safetensors file: {error}") from error
     tensors = {}

@@ -4,22 +4,22 @@ import math
 from collections import defaultdict
 from collections.abc import Awaitable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import cast
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from egressgate.errors import InputError
 from egressgate.ledger.cadence import list_covered_days
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.roster import Enrolment
 from egressgate.limits import MAX_GROWN_MODEL_BYTES
 from egressgate.lineage.manifest import Manifest, VersionKind
-from egressgate.lineage.merge import ParentFiles, compute_model, screen_updates
+from egressgate.lineage.merge import ModelLimitError, compute_model, screen_updates
 from egressgate.lineage.model_file import check_file_sizes
 from egressgate.lineage.model_ledger import UsageTree
-from egressgate.lineage.model_metadata import ModelMetadata, read_header_metadata
-from egressgate.lineage.precision import choose_weight_type, drain_files, find_widest_weight_type
+from egressgate.lineage.model_metadata import read_header_metadata
+from egressgate.lineage.precision import choose_weight_type, find_widest_weight_type, is_empty_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import DeferralAllowance, SiteReleases
@@ -31,14 +31,6 @@ from egressgate.lineage.wide_updates import aggregate_wide_updates
 
 _MODEL_FULL_BYTES = 32 * 2**20  # The limit of the logged versions that have the exclusion "model-full".
 _EMPTY_STATISTICS_SHA256 = compute_digest(b"")
-
-
-class ModelFullError(InputError):
-    """The new tensor that the sites of `slots` need does not fit."""
-
-    def __init__(self, message: str, slots: Collection[int] = ()) -> None:
-        super().__init__(message)
-        self.slots = slots
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,12 +115,10 @@ async def build_merge(
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
-    model, initial_state, max_model_bytes = parent.model, b"", None
-    weight_type = find_widest_weight_type(model)
-    if header.parent_version == 0 and recipe.rules.chooses_weight_type:
-        queries = (definition.query for definition in selection.definitions.values())
-        weight_type = choose_weight_type(sum(query.size for query in queries if query.kind == "vector_sum"))
-        model, initial_state = drain_files({}, {}, ModelMetadata(), weight_type)
+    model, max_model_bytes = parent.model, None
+    chooses_weight_type = recipe.rules.chooses_weight_type and is_empty_model(model)
+    # The default is float64 only for a model that is far below the limit.
+    weight_type = "float32" if chooses_weight_type else find_widest_weight_type(model)
     if logged_reasons is not None:  # Only a float64 model has the reason "model-full".
         max_model_bytes = _MODEL_FULL_BYTES if "model-full" in logged_reasons else math.inf
         weight_type = "float64"
@@ -142,8 +132,10 @@ async def build_merge(
     statistics_sha256, statistics = compute_version_statistics(
         definitions, covers_wide_values=not recipe.rules.streams_wide_updates
     )
-    parent_files = ParentFiles(model, await parent.optimizer_state or initial_state)
-    files = check_file_sizes(compute_model(definitions, parent_files, recipe, streamed_means))
+    value_count = sum(item.query.size for item in definitions.values() if item.query.kind == "vector_sum")
+    new_type = choose_weight_type(value_count) if chooses_weight_type else None
+    parent_files = ModelFiles(model, await parent.optimizer_state)
+    files = check_file_sizes(compute_model(definitions, parent_files, recipe, streamed_means, new_type))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
 
@@ -159,7 +151,7 @@ def _refuse_full_model(selection: Selection, source: MergeInput) -> None:
     slots = min(groups, key=lambda group: (len(group), -sum(source.sites[each].size_bytes for each in group)))
     sites = [cursor.site for cursor in source.cursors if cursor.slot in slots]
     names = ", ".join(sites[:5]) + (f" and {len(sites) - 5} more sites" if len(sites) > 5 else "")
-    raise ModelFullError(
+    raise ModelLimitError(
         f"the updates of {names} need a new tensor, which would take the model past its limit of "
         f"{MAX_GROWN_MODEL_BYTES:,} bytes for tensors that a merge adds. Add it with `model init` or "
         "`model publish --plan`, remove tensors that are no longer needed with "
@@ -221,7 +213,7 @@ def build_payload(
         manifest=encode_canonical(manifest),
         model=files.model,
         optimizer=(header.recipe and header.recipe.optimizer_settings) or msgspec.UNSET,
-        optimizer_state=files.optimizer_state or msgspec.UNSET,
+        optimizer_state=cast(bytes, files.optimizer_state) or msgspec.UNSET,
         salt_seed=header.salt_seed,
         sites=sites,
         excluded_sites=header.excluded_sites,

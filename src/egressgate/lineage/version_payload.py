@@ -33,10 +33,11 @@ class ModelFiles(NamedTuple):
 
     model: bytes
     # With the float64 weights of a rounded model. Empty if there is none. No site downloads it.
-    optimizer_state: bytes = b""
+    # A function that derives another version from these files may overwrite a `bytearray`.
+    optimizer_state: bytes | bytearray = b""
 
 
-def split_state(state: bytes) -> list[memoryview]:
+def split_state(state: bytes | bytearray) -> list[memoryview]:
     """Return the content of each file that stores `state`."""
     has_parts = len(state) > MAX_WHOLE_STATE_BYTES or state.startswith(_METADATA_PREFIX, 8)
     size_bytes = STATE_PART_SIZE_BYTES if has_parts else MAX_WHOLE_STATE_BYTES
@@ -49,7 +50,7 @@ def combine_state_digests(part_digests: Sequence[str]) -> str | None:
     return sha256(bytes.fromhex("".join(part_digests))).hexdigest()
 
 
-def compute_state_digest(state: bytes) -> str | None:
+def compute_state_digest(state: bytes | bytearray) -> str | None:
     with ThreadPoolExecutor() as pool:
         return combine_state_digests([digest.hexdigest() for digest in pool.map(sha256, split_state(state))])
 

@@ -107,6 +107,30 @@ async def test_first_merge_without_an_init_takes_the_default_type(vendor) -> Non
     assert (await fetch_weights(vendor)).dtype == np.float32
 
 
+@simulate_vendor()
+async def test_default_type_waits_for_the_first_weights(vendor) -> None:
+    await merge_releases(vendor.session, "empty")
+    await deliver_night(vendor)
+    with mock.patch.object(precision, "MAX_DEFAULT_FLOAT64_VALUE_COUNT", DIMENSION - 1):
+        await merge_releases(vendor.session, "first")
+        await recompute_version(vendor.session)
+    assert (await fetch_weights(vendor)).dtype == np.float32
+
+
+@simulate_vendor()
+async def test_excluded_release_does_not_choose_the_default_type(vendor) -> None:
+    await vendor.deliver_updates()
+    (site := vendor.sites[0]).activate_format().approve_plan(PLAN_TOML)
+    window = START_DATE - datetime.timedelta(days=1)
+    site.append_leaf(site.build_release("tasks", window, [100 * GRID_BOUND]))
+    site.append_leaf(site.build_release("update", window, VALUES.tolist(), base_version=9))
+    await vendor.deliver_log(site)
+    with mock.patch.object(precision, "MAX_DEFAULT_FLOAT64_VALUE_COUNT", DIMENSION - 1):
+        assert (await merge_releases(vendor.session, "first")).exclusion_counts == {"stale": 1}
+        await recompute_version(vendor.session)
+    assert (await fetch_weights(vendor)).dtype == np.float64
+
+
 @simulate_vendor(site_count=3, shard_count=3)
 async def test_unreadable_files_defer_only_their_sites(vendor) -> None:
     await deliver_night(vendor)

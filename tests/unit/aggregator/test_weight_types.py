@@ -1,7 +1,10 @@
 """Sites pull float32 or bfloat16 weights, and the vendor keeps the float64 ones."""
 
+import asyncio
+
 import numpy as np
 import pytest
+import tomli_w
 from msgspec.structs import replace
 
 from egressgate.aggregator.inspection import fetch_model, list_versions, recompute_version
@@ -26,7 +29,7 @@ from egressgate.transport.group_client import GroupClient
 from egressgate.transport.signed import Credentials
 from tests.unit.aggregator.test_optimizer_versions import ADAPTER, ADAPTER_PLAN, DIGEST
 from tests.unit.aggregator.test_versions import PLAN
-from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, run_scenario, simulate_vendor
 
 ONES = encode_model({"update": np.ones(4)})
 SPACINGS = {"float32": 2.0**-23, "bfloat16": 2.0**-7}  # Of the values above 1.
@@ -134,6 +137,28 @@ def test_default_type_follows_the_size(monkeypatch: pytest.MonkeyPatch, dimensio
     files = build_initial_files(Plan(privacy_unit="id", queries=(query,)), None)
     assert list(map(get_type_name, decode_model(files.model).values())) == [dtype]
     assert "type" not in str(read_header_metadata(files.model))  # Auditors of 0.6.0 reject a new field.
+
+
+@simulate_vendor()
+async def test_update_that_overflows_the_type_defers_only_its_sites(vendor: SimulatedVendor) -> None:
+    await initialize_model(vendor.session, "init", PLAN, ONES, dtype="float32")
+    (site, *other_sites), recipe = vendor.sites, Recipe(weighting="plain")
+    query = {"name": "huge", "kind": "vector_sum", "column": "g", "dimension": 1, "clip_norm": 1e30}
+    site.approve_plan(tomli_w.dumps({"privacy_unit": "contract_id", "query": [query]}).encode())
+    site.append_leaf(site.build_release("huge", grid_values=[2**60]))
+    for other_site in other_sites:
+        append_update(other_site)
+    await asyncio.gather(*map(vendor.deliver_log, vendor.sites))
+
+    ((name, reason),) = (await merge_releases(vendor.session, "first", recipe)).deferred_sites.items()
+    assert name == site.ledger.chain.enrolment.site
+    assert "query 'huge' outside the range of float32" in reason
+    assert list(decode_model(await fetch_model(vendor.session))) == [DIGEST]
+    assert await pull_first_weight(vendor, "float32") == 1.5
+    with pytest.raises(InputError, match="outside the range of float32"):
+        await merge_releases(vendor.session, "second", recipe)
+    result = await merge_releases(vendor.session, "second", recipe, [name])
+    assert result.exclusion_counts == {"excluded-site": 1}
 
 
 def test_bfloat16_rounds_to_nearest_even_and_refuses_larger_values() -> None:

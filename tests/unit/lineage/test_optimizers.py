@@ -14,6 +14,7 @@ from egressgate.lineage.model_file import EMPTY_MODEL_FILES, decode_model, encod
 from egressgate.lineage.optimizers import load_state
 from egressgate.lineage.recipe import Recipe, validate_recipe
 from egressgate.lineage.release_table import group_by_definition
+from egressgate.lineage.tensor_files import update_tensors, view_tensors
 from egressgate.lineage.version_payload import ModelFiles
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_pair
 
@@ -69,8 +70,20 @@ def test_invalid_setting_is_named(settings, cause: str) -> None:
         validate_recipe(Recipe(**settings))
 
 
-def test_loaded_state_equals_the_stored_one_and_its_buffer_is_released() -> None:
+def test_loaded_state_equals_the_stored_one_and_is_no_copy() -> None:
     state = {"b/step": np.ones(1), "b/exp_avg_sq": np.arange(5.0), "a/exp_avg": -np.arange(1000.0)}
     buffer = bytearray(encode_model(state))
     assert encode_model(load_state(buffer, Recipe(optimizer="adam"))) == encode_model(state)
-    assert not buffer
+    loaded = load_state(buffer, Recipe(optimizer="adam"))
+    assert all(np.shares_memory(tensor, np.frombuffer(buffer)) for tensor in loaded.values())
+
+
+@pytest.mark.parametrize("new_name", ["a", "c"])
+def test_state_is_overwritten_only_if_its_layout_stays(new_name: str) -> None:
+    buffer = bytearray(original := encode_model({"a": np.zeros(3), "b": np.arange(4.0)}))
+    tensors = {new_name: np.ones(3), "b": view_tensors(buffer)["b"]}
+    expected = encode_model(tensors)
+    assert update_tensors(original, dict(tensors), None) == expected
+    result = update_tensors(buffer, tensors, None)
+    assert result == expected
+    assert result is buffer if new_name == "a" else buffer == original

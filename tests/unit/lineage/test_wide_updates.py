@@ -11,7 +11,7 @@ from egressgate.lineage import merge, stripes
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES, decode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Definition, Selection, group_by_definition
-from egressgate.lineage.stripes import Scan, ScanOutput, ScanResult, count_segments, iterate_reads
+from egressgate.lineage.stripes import Scan, ScanOutput, ScanResult, count_segments, iterate_steps
 from egressgate.lineage.wide_updates import aggregate_wide_updates
 from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.accounting import GRID_BOUND
@@ -45,10 +45,15 @@ def scan_spool(definition: Definition, scan: Scan, part_count: int = 1) -> ScanR
     bounds = [count_segments(shape[0]) * index // part_count for index in range(part_count + 1)]
     for segments in reversed(list(itertools.starmap(range, itertools.pairwise(bounds)))):
         sizes_bytes = definition.integer_sizes_bytes.astype(np.int64)
-        for ranges in iterate_reads(scan, sizes_bytes, shape[0], segments, output):
+        pending_calls = []  # Each step's ranges are filled before the previous step is computed.
+        for ranges, compute in iterate_steps(scan, sizes_bytes, shape[0], segments, output):
             for row, start_bytes, target in ranges:
                 addresses = definition.rows["address"][[row]] + start_bytes
                 target[:] = definition.spool.read_records(addresses, len(target))[0].data
+            if pending_calls:
+                pending_calls.pop()()
+            pending_calls.append(compute)
+        pending_calls.pop()()
     return output.build_result()
 
 
