@@ -10,7 +10,7 @@ import random
 import threading
 import time
 import tomllib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,10 +21,14 @@ from benchmarks.fleet_measurements import compute_percentile, sum_metric
 from benchmarks.single_site import QUERY_NAMES, WINDOW_COUNT
 from benchmarks.workload import build_plan_toml
 from egressgate.cluster.control import NodeStatus
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.privacy.plan import Plan, Query, parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.shard.config import ShardConfig
+from egressgate.shard.object_client import BucketClient
+from egressgate.shard.object_keys import select_parts
+from egressgate.shard.object_registry import MANIFEST_SUFFIX, decode_manifest, list_intact_parts
 from egressgate.transport.config import load_config
 
 SMALL_RELEASE_INTERVAL_SECONDS = 0.1
@@ -72,14 +76,27 @@ def wait_for_copies(nodes: Sequence[NodeStatus]) -> None:
 
 
 def verify_stored_files(nodes: Sequence[NodeStatus], expected: set[tuple[str, str]]) -> None:
-    """Check that each replica's disk has its shard's files. `expected` has pairs of shard and SHA-256."""
+    """Check that each replica can read its shard's files. `expected` has pairs of shard and SHA-256."""
     for node in nodes:
         if node.role == "aggregator":
             config = load_config(node.config_file, ShardConfig)
             paths = config.data_directory.glob("payloads-*/*")
-            digests = {hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+            digests = asyncio.run(_hash_stored_files(config, paths))
             if missing := {digest for shard, digest in expected if shard == config.shard} - digests:
                 raise SystemExit(f"{config.name} lacks {len(missing)} delivered files")
+
+
+async def _hash_stored_files(config: ShardConfig, paths: Iterable[Path]) -> set[str]:
+    client, digests = config.payload_uri and BucketClient(config.payload_uri, config.shard), set()
+    for path in paths:
+        digest = hashlib.sha256(data := path.read_bytes())
+        if client and path.suffix == MANIFEST_SUFFIX:
+            digest, parts = hashlib.sha256(), list_intact_parts(decode_manifest(data))
+            for part, chunks in select_parts(parts, range(max(part.end for part in parts))) or ():
+                content = await client.read_object(part.build_key(path.parent.name, path.stem)) or b""
+                digest.update(content[(chunks.start - part.start) * CHUNK_SIZE_BYTES :])
+        digests.add(digest.hexdigest())
+    return digests
 
 
 class SmallReleases:
