@@ -1,5 +1,6 @@
 """What a replica tells clients about the roster, and how it enforces the roster on their certificates."""
 
+from egressgate.api.exclusion import READ_MEMBERSHIP
 from egressgate.api.gate import GET_DELIVERY, GET_ROSTER
 from egressgate.api.log import RosterView
 from egressgate.api.node_status import READ_BUILD_INFO
@@ -13,7 +14,9 @@ from egressgate.ledger.revocation import check_client_serial
 from egressgate.transport.interfaces import Request
 
 # Their replies hold no entry, and an operator needs them during an outage.
-_DIAGNOSTIC_PATHS = frozenset(each.path for each in (GET_ROSTER, GET_DELIVERY, READ_BUILD_INFO))
+_DIAGNOSTIC_PATHS = frozenset(
+    each.path for each in (GET_ROSTER, GET_DELIVERY, READ_BUILD_INFO, READ_MEMBERSHIP)
+)
 
 
 async def get_roster_view(log: GateLog) -> RosterView:

@@ -5,6 +5,7 @@ old disk, so it serves the operator only once it leads a complete log, or has as
 """
 
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
+from egressgate.api.exclusion import EXCLUDE_MEMBER, READ_MEMBERSHIP
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD
 from egressgate.api.rosters import ChainRequest
@@ -37,6 +38,11 @@ class ModelLogAccess:
         if peer is None or peer.role not in OPERATOR_ROLES or request.path == READ_MODEL_HEAD.path:
             return
         file_serial = self._log.environment.get_revocations().minimum_operator_serial
+        # After a power cut, a replica may have applied no roster, and applies none before the exclusion.
+        if request.path in (READ_MEMBERSHIP.path, EXCLUDE_MEMBER.path) and self._log.is_loaded:
+            notes = self._log.store.state.roster_notes and self._get_chain().notes
+            check_client_serial(notes, peer.role, peer.serial, file_serial)
+            return
         check_client_serial(self._get_chain().notes, peer.role, peer.serial, file_serial)
         if not self._is_current and request.path not in _REPAIR_PATHS:
             await self._confirm_chain()

@@ -17,7 +17,7 @@ from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import EMPTY_LOG_POSITION, DamagedEntryError, EntryKind
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
 
 # A repair request for this digest asks for an `_EntryReport`.
 REPORT_DIGEST = EMPTY_LOG_POSITION.digest
@@ -42,12 +42,28 @@ def encode_entry_report(replica: MemberState, index: int) -> bytes:
 async def find_abandoned_index(replica: MemberState, calls: CallChannel) -> int | None:
     """Return the index at which this member's log leaves the committed entries of its group, if it does.
 
-    Raises `UnavailableError` unless every member answers.
+    Raises `UnavailableError` unless every included member answers.
     """
-    return await _find_majority_conflict(replica, calls) or await _find_verified_conflict(replica, calls)
+    needed_ids = replica.forced_incarnations or replica.get_membership().included_ids
+    peer_ids = [
+        key for key in replica.list_peer_ids() if key in needed_ids or await _is_answering(calls, key)
+    ]
+    index = await _find_majority_conflict(replica, calls, peer_ids)
+    return index or await _find_verified_conflict(replica, calls, peer_ids)
 
 
-async def _find_majority_conflict(replica: MemberState, calls: CallChannel) -> int | None:
+async def _is_answering(calls: CallChannel, member_id: int) -> bool:
+    with contextlib.suppress(UnavailableError):
+        if calls.has_link(member_id):
+            request = REPAIR_REQUEST.pack(0, REPORT_DIGEST)
+            await calls.call_member(member_id, CallKind.REPAIR, request, MAX_BACKOFF_SECONDS, None)
+            return True
+    return False
+
+
+async def _find_majority_conflict(
+    replica: MemberState, calls: CallChannel, peer_ids: list[int]
+) -> int | None:
     """Return the index at which a majority holds a committed entry that conflicts with this member's log.
 
     Only the first entry that a majority lacks is examined, which is where an abandoned branch starts.
@@ -56,9 +72,9 @@ async def _find_majority_conflict(replica: MemberState, calls: CallChannel) -> i
     low_index, high_index = 0, log.last.log_index + 1
     index, reports = log.last.log_index, list[_EntryReport]()
     while low_index < index:
-        replies = await fetch_reports(calls, replica.list_peer_ids(), index)
+        replies = await fetch_reports(calls, peer_ids, index)
         holder_count = 1 + sum(log.contains_prefix(index, each.digest) for each in replies)
-        if replica.member_count - holder_count >= majority:
+        if 1 + len(peer_ids) - holder_count >= majority:
             high_index, reports = index, replies
         else:
             low_index = index
@@ -72,16 +88,18 @@ async def _find_majority_conflict(replica: MemberState, calls: CallChannel) -> i
     return None
 
 
-async def _find_verified_conflict(replica: MemberState, calls: CallChannel) -> int | None:
+async def _find_verified_conflict(
+    replica: MemberState, calls: CallChannel, peer_ids: list[int]
+) -> int | None:
     """Return the first index that no verified member shares, if one has committed another entry there.
 
-    A group that has lost most disks continues only with all members, so a verified member is on its branch.
+    A group that has lost most disks needs all included members, so a verified member is on its branch.
     """
     log = replica.log
     low_index, high_index = 0, log.last.log_index + 1
     index, committed_digests = 1, list[bytes]()  # Without a verified member, one round ends the search.
     while low_index < index < high_index:
-        replies = await fetch_reports(calls, replica.list_peer_ids(), index)
+        replies = await fetch_reports(calls, peer_ids, index)
         reports = [each for each in replies if each.is_verified]
         if any(log.contains_prefix(index, each.digest) for each in reports):
             low_index = index

@@ -29,7 +29,10 @@ def _expire_call(reply: asyncio.Future[bytes], member_id: int, timeout_seconds: 
 
 
 class CallChannel:
-    def __init__(self, send_frame: Callable[[int, bytes], None], incarnation: int) -> None:
+    def __init__(
+        self, send_frame: Callable[[int, bytes], None], has_link: Callable[[int], bool], incarnation: int
+    ) -> None:
+        self.has_link = has_link
         self._send_frame = send_frame
         self._incarnation = incarnation  # It keeps replies to an earlier process from matching a call ID.
         self.handlers: dict[CallKind, CallHandler] = {}

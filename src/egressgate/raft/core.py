@@ -6,11 +6,12 @@ module holds terms and elections; `leader` and `follower` hold replication.
 It extends Raft with the restart rule, which keeps committed entries through old and empty disks:
 
 1. A replica starts verified only if its storage contains the head that its marker names (`storage`).
-2. A quorum is a verified majority, or all members (`quorum`).
-3. An incarnation becomes verified once all members acknowledge a record that names it, in the term that
-   created the record (`leader`).
+2. A quorum is a verified majority of the group, of included members only; or all included members (`quorum`).
+3. An included incarnation becomes verified once all included members acknowledge a record that names it, in
+   the term that created the record (`leader`).
 4. Stored votes and all replies name the requester's incarnation, and a change of the sender's incarnation
    resets the leader's progress for that member (here and in `leader`).
+5. The included members are a majority, and change by joint consensus (`membership` and `leader`).
 """
 
 import math
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import (
+    NO_INCARNATION,
     AppendReply,
     AppendRequest,
     CommitNotice,
@@ -160,7 +162,7 @@ class RaftCore:
             case AppendRequest():
                 self._handle_append_request(sender_id, message, now_seconds)
             case AppendReply() if is_current_term and isinstance(self.role, Leadership):
-                self.role.handle_reply(sender_id, message)
+                self.role.handle_reply(sender_id, message, now_seconds)
             case CommitNotice() if is_current_term and isinstance(self.role, Followership):
                 self.role.advance_commit_index(message.commit_index)
             case VoteRequest(is_pre_vote=True):
@@ -463,7 +465,7 @@ class RaftCore:
             and now_seconds < role.transfer_end_seconds
         ):
             role.reachable_members[voter_id] = reply.is_verified
-            if count_votes(role.reachable_members.values(), replica.member_count).value:
+            if count_votes(role.reachable_members, replica.get_membership()).value:
                 self._start_election(now_seconds)
         if not isinstance(role, Candidacy) or not reply.is_granted or reply.is_pre_vote != role.is_pre_vote:
             return
@@ -473,26 +475,36 @@ class RaftCore:
             return
         role.voters[voter_id] = (reply.incarnation, reply.is_verified)
         level = self._count_votes(role)
-        if level.value and role.is_pre_vote and self._should_defer_election(role):
+        if level.value and role.is_pre_vote and self._should_defer_election(level):
             self._deferral_count += 1
             self._wait_for_leader(now_seconds)
             self._deferral_end_seconds = self.deadline_seconds
         elif level.value and role.is_pre_vote:
-            # An unverified leader serves nothing until every member has acknowledged it.
-            if replica.is_verified or (len(role.voters) == replica.member_count and self.confirm_branch()):
+            if self._may_start_election(role, level):
                 self._start_election(now_seconds)
         elif level.value:
             replica.weak_quorum_count += level.is_weak
-            self.role = Leadership(replica, self._timing, role.voters)
+            self.role = Leadership(replica, self._timing, role.voters, now_seconds)
             self._leaderless_term_count = self._deferral_count = 0
             self.deadline_seconds = now_seconds + self._timing.heartbeat_seconds
 
-    def _should_defer_election(self, candidacy: Candidacy) -> bool:
+    def _should_defer_election(self, level: QuorumLevel) -> bool:
         """Let a verified majority elect one of its own, because it holds every committed entry."""
-        verified_count = sum(is_verified for _, is_verified in candidacy.voters.values())
-        is_needless = not self.replica.is_verified and verified_count > self.replica.member_count // 2
-        return is_needless and self._deferral_count < MAX_DEFERRAL_COUNT
+        return not (self.replica.is_verified or level.is_weak) and self._deferral_count < MAX_DEFERRAL_COUNT
+
+    def _may_start_election(self, candidacy: Candidacy, level: QuorumLevel) -> bool:
+        replica, voter_ids = self.replica, candidacy.voters.keys()
+        # If these disks are too old, an excluded member has the newest log, and stands during the retries.
+        is_partial = level.is_weak and len(voter_ids) < replica.member_count
+        if is_partial and candidacy.retry_seconds < self._timing.heartbeat_seconds:
+            return False
+        # An unverified leader serves nothing until every included member has acknowledged it.
+        needed_ids = self._get_forced_ids(candidacy) or replica.get_membership().included_ids
+        return replica.is_verified or (needed_ids <= voter_ids and self.confirm_branch())
 
     def _count_votes(self, candidacy: Candidacy) -> QuorumLevel:
-        verified_flags = (is_verified for _, is_verified in candidacy.voters.values())
-        return count_votes(verified_flags, self.replica.member_count)
+        verified_flags = {voter_id: is_verified for voter_id, (_, is_verified) in candidacy.voters.items()}
+        return count_votes(verified_flags, self.replica.get_membership(), self._get_forced_ids(candidacy))
+
+    def _get_forced_ids(self, candidacy: Candidacy) -> frozenset[int]:
+        return self.replica.get_forced_ids(lambda key: candidacy.voters.get(key, (NO_INCARNATION,))[0])

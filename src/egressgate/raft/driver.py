@@ -105,6 +105,8 @@ class RaftDriver:
             else FileBarrier(self.core, timing, files, self.receive_frame, self._handle_task_exit)
         )
         self._pending_write: Write | None = None
+        self.leader_seconds = self._loop.time()  # When this member last knew a leader, or started.
+        self.frame_seconds = [self.leader_seconds] * member_count  # When each member's last frame arrived.
         self.write_start_seconds = 0.0  # Of the newest write.
         self._is_vote_check_due = False
         self._writer_wakeup: asyncio.Future[None] | None = None  # Set while `_store_writes` has no work.
@@ -216,6 +218,7 @@ class RaftDriver:
         self._is_flush_scheduled = False
 
     def _handle_frame(self, member_id: int, frame: bytes | Frame) -> None:
+        self.frame_seconds[member_id] = self._loop.time()
         try:
             if isinstance(frame, bytes):
                 frame = decode_frame(frame)
@@ -260,6 +263,8 @@ class RaftDriver:
         core, requests = self.core, self._requests
         now_seconds = self._loop.time()
         ready = core.take_ready(now_seconds)
+        if core.leader_id is not None:
+            self.leader_seconds = now_seconds
         if ready.write is not None:
             self._pending_write, self.write_start_seconds = ready.write, now_seconds
             self._wake_writer()

@@ -16,8 +16,8 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.payload_store import NoSpaceError
 from egressgate.raft.core import RaftCore
 from egressgate.raft.follower import Followership
-from egressgate.raft.leader import MAX_IN_FLIGHT_BATCH_COUNT
 from egressgate.raft.messages import NO_INCARNATION, AppendRequest
+from egressgate.raft.progress import MAX_IN_FLIGHT_BATCH_COUNT
 from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import decode_entry

@@ -1,10 +1,10 @@
-"""One term of leadership: replication, commitment, read barriers and the verification of incarnations."""
+"""One term of leadership: replication, commitment, read barriers, verification and membership changes."""
 
 import struct
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
 
+from egressgate.raft.membership import MAX_ENTRY_DISTANCE, Membership
 from egressgate.raft.messages import (
     NO_INCARNATION,
     PARTIAL_FRAME_SEQUENCE,
@@ -13,14 +13,12 @@ from egressgate.raft.messages import (
     Message,
     TransferRequest,
 )
-from egressgate.raft.quorum import QuorumLevel, find_quorum_level
+from egressgate.raft.progress import Progress
+from egressgate.raft.quorum import QuorumLevel, Report, find_quorum_level
 from egressgate.raft.replica import MemberState
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import EntryKind, create_entry
 
-# Unacknowledged data per follower. This also bounds the follower's memory while it catches up.
-MAX_IN_FLIGHT_SIZE_BYTES = 4 << 20
-MAX_IN_FLIGHT_BATCH_COUNT = 128
 _NAMED_INCARNATION = struct.Struct(">BQ")
 
 
@@ -28,59 +26,24 @@ def count_named_incarnations(data: bytes) -> int:
     return len(data) // _NAMED_INCARNATION.size
 
 
-@dataclass(slots=True)
-class Progress:
-    """What the leader knows of one incarnation of one member, itself included."""
-
-    incarnation: int
-    is_verified: bool
-    next_index: int
-    match_index: int = 0
-    replied_sequence: int = 0
-    unanswered_heartbeat_count: int = 0  # Of those that needed a reply.
-    # While probing, only heartbeats are sent. Replies to requests before `probe_sequence` are outdated.
-    is_probing: bool = False
-    probe_sequence: int = 0
-    is_request_due: bool = True
-    in_flight: deque[tuple[int, int]] = field(default_factory=deque)  # (last index, size in bytes) per batch
-    in_flight_size_bytes: int = 0
-    naming_index: int | None = None  # The record of this term that names the unverified incarnation.
-    is_verification_granted: bool = False
-    transfer_request_count: int = 0
-    transfer_reply_sequence: int = 0  # A reply with this sequence follows its last `TransferRequest`.
-
-    def can_send_entries(self) -> bool:
-        return (
-            not self.is_probing
-            and self.in_flight_size_bytes < MAX_IN_FLIGHT_SIZE_BYTES
-            and len(self.in_flight) < MAX_IN_FLIGHT_BATCH_COUNT
-        )
-
-    def record_match(self, index: int) -> None:
-        self.match_index = max(self.match_index, index)
-        self.next_index = max(self.next_index, index + 1)
-        while self.in_flight and self.in_flight[0][0] <= index:
-            self.in_flight_size_bytes -= self.in_flight.popleft()[1]
-
-    def start_probe(self, previous_index: int, sequence: int) -> None:
-        self.next_index = max(previous_index, self.match_index) + 1
-        self.is_probing = self.is_request_due = True
-        self.probe_sequence = sequence
-        self.in_flight.clear()
-        self.in_flight_size_bytes = 0
-
-
 class Leadership:
     """It is discarded when the term's leadership ends, so no acknowledgement counts in a later term."""
 
-    def __init__(self, replica: MemberState, timing: RaftTiming, voters: dict[int, tuple[int, bool]]) -> None:
+    def __init__(
+        self,
+        replica: MemberState,
+        timing: RaftTiming,
+        voters: dict[int, tuple[int, bool]],
+        now_seconds: float,
+    ) -> None:
         """`voters` maps the members that elected this leader to their incarnation and verified flag."""
         self._replica = replica
         self._timing = timing
         self.term = replica.vote.term
-        self.first_index = replica.log.last.log_index + 1
+        self._membership_index, self.membership = replica.membership_reader.find_newest_entry()
+        next_index = replica.log.last.log_index + 1
         self._members = [
-            Progress(*voters.get(member_id, (NO_INCARNATION, False)), next_index=self.first_index)
+            Progress(*voters.get(member_id, (NO_INCARNATION, False)), next_index, now_seconds)
             for member_id in range(replica.member_count)
         ]
         self._own = self._members[replica.member_id]
@@ -101,12 +64,50 @@ class Leadership:
         self.is_heartbeat_replaced = False
         # The last index and read sequence at the last round that reached every follower.
         self._round_index = self._round_read_sequence = 0
-        self._name_incarnations()
+        # Naming the whole forced majority makes its election a weak one for `has_weak_election_since`.
+        self._name_incarnations(self._get_forced_ids())
+        self.first_index = replica.log.last.log_index
+        self._change_index = self.first_index  # The membership changes again only once this has committed.
 
     def append_entry(self, kind: EntryKind, data: bytes) -> int:
         log = self._replica.log
+        if (
+            log.last.log_index + 1 - self._membership_index >= MAX_ENTRY_DISTANCE
+            and not self.membership.is_full
+        ):
+            self._append_membership()
         log.append_entry(create_entry(log.last, self.term, kind, data))
         return log.last.log_index
+
+    def is_settled(self) -> bool:
+        """Return whether this term's first entry and every change of the membership have committed."""
+        return self._replica.commit_index >= self._change_index and not self.membership.is_joint
+
+    def measure_silences(self, now_seconds: float) -> dict[int, float]:
+        """Return the time since the last reply of each included follower, by member ID."""
+        included_ids = self.membership.included_ids
+        return {
+            member_id: now_seconds - progress.reply_seconds
+            for member_id, progress in self._followers
+            if member_id in included_ids
+        }
+
+    def list_replied_ids(self, sequence: int) -> frozenset[int]:
+        return frozenset(key for key, progress in self._followers if progress.replied_sequence >= sequence)
+
+    def exclude_members(self, member_ids: frozenset[int], sequence: int) -> bool:
+        """Start to exclude those of `member_ids` that have not answered `sequence`. Return whether it has.
+
+        A verified majority of the others must have answered it, which keeps a majority included.
+        """
+        remaining_ids = self.membership.new_ids - (member_ids - self.list_replied_ids(sequence))
+        if not self.is_settled() or remaining_ids == self.membership.new_ids:
+            return False
+        joint = self.membership.begin_change(remaining_ids)
+        level = find_quorum_level(self._list_replied_reports(), joint)
+        if is_possible := level.value >= sequence and not level.is_weak:
+            self._change_membership(joint)
+        return is_possible
 
     def request_read(self) -> tuple[int, int]:
         """Return the sequence that a quorum must confirm, and the index that must be applied, for a read."""
@@ -136,7 +137,8 @@ class Leadership:
         synced_ids = self.list_current_followers(self.get_applicable_index() + 1)
         ahead_ids = [member_id for member_id in synced_ids if self._members[member_id].is_verified]
         return bool(ahead_ids) and self._replica.member_count // 2 < sum(
-            member_id in ahead_ids or self.is_follower_silent(member_id) for member_id, _ in self._followers
+            member_id in ahead_ids or self.is_follower_silent(member_id)
+            for member_id in self.membership.new_ids - {self._replica.member_id}
         )
 
     def start_transfer(self, successor_id: int | None = None) -> None:
@@ -200,12 +202,14 @@ class Leadership:
         self._own.match_index = self._replica.log.durable_index
         self._advance_commit_index()
 
-    def handle_reply(self, member_id: int, reply: AppendReply) -> None:
+    def handle_reply(self, member_id: int, reply: AppendReply, now_seconds: float) -> None:
         progress = self._members[member_id]
         if reply.incarnation != progress.incarnation:
             progress = self._reset_progress(member_id, reply.incarnation)
         progress.is_verified |= reply.is_verified
-        progress.unanswered_heartbeat_count = 0
+        progress.unanswered_heartbeat_count, progress.reply_seconds = 0, now_seconds
+        if progress.readmission_index is None and member_id not in self.membership.new_ids:
+            progress.readmission_index = max(self._replica.commit_index, self._change_index)
         if reply.sequence == PARTIAL_FRAME_SEQUENCE:
             self.allow_blocked_link()
         elif reply.sequence > progress.replied_sequence:
@@ -312,20 +316,25 @@ class Leadership:
 
     def _reset_progress(self, member_id: int, incarnation: int) -> Progress:
         """Forget what another incarnation acknowledged: its disk may be gone (restart rule, clause 4)."""
-        progress = Progress(incarnation, is_verified=False, next_index=self._members[member_id].next_index)
+        previous = self._members[member_id]
+        progress = Progress(incarnation, False, previous.next_index, previous.reply_seconds)
         self._members[member_id] = progress
         self._followers = [(peer_id, self._members[peer_id]) for peer_id in self._replica.list_peer_ids()]
         return progress
 
-    def _name_incarnations(self) -> None:
+    def _name_incarnations(self, forced_ids: frozenset[int] = frozenset()) -> None:
         """Append a record that names each unverified incarnation not yet named (restart rule, clause 3)."""
-        names = []
-        for member_id, progress in enumerate(self._members):
-            is_known = progress.incarnation != NO_INCARNATION
-            if is_known and not progress.is_verified and progress.naming_index is None:
-                progress.naming_index = self._replica.log.last.log_index + 1
-                names.append(_NAMED_INCARNATION.pack(member_id, progress.incarnation))
-        self.append_entry(EntryKind.INCARNATIONS, b"".join(names))
+        named_members = [
+            (member_id, progress)
+            for member_id, progress in enumerate(self._members)
+            if progress.incarnation != NO_INCARNATION
+            and (not progress.is_verified or member_id in forced_ids)
+            and progress.naming_index is None
+        ]
+        names = (_NAMED_INCARNATION.pack(key, progress.incarnation) for key, progress in named_members)
+        index = self.append_entry(EntryKind.INCARNATIONS, b"".join(names))
+        for _, progress in named_members:
+            progress.naming_index = index
 
     def _advance_commit_index(self) -> None:
         replica = self._replica
@@ -335,12 +344,53 @@ class Leadership:
             if level.value >= self.first_index and level.value > replica.commit_index:
                 replica.weak_quorum_count += level.is_weak
                 replica.commit_index = level.value
-        for progress in self._members:
+        for member_id, progress in enumerate(self._members):
             if progress.naming_index is not None and not progress.is_verification_granted:
-                self._grant_verification(progress, progress.naming_index)
+                self._grant_verification(member_id, progress.naming_index)
+        may_change = replica.forced_incarnations or not self.membership.is_full
+        if may_change and replica.commit_index >= self._change_index:
+            self._continue_membership_change()
 
-    def _grant_verification(self, progress: Progress, naming_index: int) -> None:
-        if self._find_unanimous_index() >= naming_index:
+    def _continue_membership_change(self) -> None:
+        membership = self.membership
+        if membership.is_joint:
+            self._change_membership(membership.finish_change())
+        elif (member_ids := self._get_forced_ids() or self._add_returned_ids()) != membership.new_ids:
+            self._change_membership(membership.begin_change(member_ids))
+
+    def _add_returned_ids(self) -> frozenset[int]:
+        """Return the included members, and the excluded ones that have caught up."""
+        included_ids, own_id = self.membership.new_ids, self._replica.member_id
+        if own_id in included_ids and not self._own.is_verified:  # Its verification would need them too.
+            return included_ids
+        return included_ids.union(
+            (
+                member_id
+                for member_id, progress in self._followers
+                if progress.readmission_index is not None
+                and progress.match_index >= progress.readmission_index
+            ),
+            [own_id],
+        )
+
+    def _change_membership(self, membership: Membership) -> None:
+        self.membership = membership
+        self._change_index = self._append_membership()
+        for progress in self._members:
+            progress.readmission_index = None
+
+    def _append_membership(self) -> int:
+        log = self._replica.log
+        log.append_entry(create_entry(log.last, self.term, EntryKind.MEMBERSHIP, self.membership.encode()))
+        self._membership_index = log.last.log_index
+        return self._membership_index
+
+    def _get_forced_ids(self) -> frozenset[int]:
+        return self._replica.get_forced_ids(lambda member_id: self._members[member_id].incarnation)
+
+    def _grant_verification(self, member_id: int, naming_index: int) -> None:
+        if member_id in self.membership.included_ids and self._find_unanimous_index() >= naming_index:
+            progress = self._members[member_id]
             progress.is_verification_granted = progress.is_request_due = True
             if progress is self._own:
                 progress.is_verified = self._replica.is_verified = True
@@ -352,14 +402,21 @@ class Leadership:
             self.confirmed_read_sequence = level.value
 
     def _find_match_level(self) -> QuorumLevel:
-        return find_quorum_level([(member.match_index, member.is_verified) for member in self._members])
+        return self._find_level([(member.match_index, member.is_verified) for member in self._members])
 
     def _find_unanimous_index(self) -> int:
-        return min(member.match_index for member in self._members)
+        return min(self._members[member_id].match_index for member_id in self.membership.included_ids)
 
     def _find_replied_level(self) -> QuorumLevel:
+        return self._find_level(self._list_replied_reports())
+
+    def _list_replied_reports(self) -> list[Report]:
         self._own.replied_sequence = self._sequence + 1
-        return find_quorum_level([(member.replied_sequence, member.is_verified) for member in self._members])
+        return [(member.replied_sequence, member.is_verified) for member in self._members]
+
+    def _find_level(self, reports: list[Report]) -> QuorumLevel:
+        forced_ids = self._get_forced_ids() if self._replica.forced_incarnations else ()
+        return find_quorum_level(reports, self.membership, forced_ids)
 
     def _choose_successor(self) -> int | None:
         """Return a verified follower that holds the whole log and replied during the transfer."""
@@ -371,6 +428,7 @@ class Leadership:
             for member_id, progress in self._followers
             if progress.match_index == last_index
             and progress.is_verified
+            and member_id in self.membership.new_ids
             and self._successor_id in (None, member_id)
             and progress.replied_sequence >= self._transfer_sequence
         )

@@ -14,6 +14,7 @@ from egressgate.raft.detectors import LeaderFaultDetector
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership, count_named_incarnations
+from egressgate.raft.membership_control import MembershipControl
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.requests import PendingRequests
@@ -54,12 +55,14 @@ class RaftNode:
         self._requests = PendingRequests()
         self._calls = CallChannel(
             lambda member_id, frame: self._peers.send_frame(member_id, frame),
+            self.has_link,
             environment.random.randrange(1, MAX_NUMBER),
         )
         transfer_leadership = functools.partial(self.transfer_leadership, is_for_slow_sync=True)
         self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, transfer_leadership)
         self.monitor_leader = self._detector.monitor_leader
         self.link_detector = SlowLinkDetector(self._requests.changes, timing, peers)
+        self.membership_control = MembershipControl(self._requests.changes, timing, peers)
         self._driver: RaftDriver | None = None  # Set once the storage is open.
 
     async def run(self) -> None:
@@ -71,7 +74,7 @@ class RaftNode:
             cleanup.callback(self._calls.cancel_handlers)
             cleanup.callback(self._requests.change_leadership, None, None)
             await storage.open_storage()
-            self._driver = RaftDriver(
+            self._driver = self.membership_control.driver = RaftDriver(
                 self.member_id,
                 self.member_count,
                 self._environment,
@@ -210,7 +213,7 @@ class RaftNode:
             self._driver.check_files()
 
     def has_weak_election_since(self, is_boundary: Callable[[bytes], bool], after_index: int = 0) -> bool:
-        """Return whether an election lacked a verified majority, after the last record that `is_boundary`.
+        """Return whether a majority was unverified in an election after the last record that `is_boundary`.
 
         Only such an election can lose committed entries. Its first entry names the unverified voters.
         """
@@ -218,7 +221,10 @@ class RaftNode:
             if entry.kind == EntryKind.APPLICATION:
                 if is_boundary(entry.get_data()):
                     return False
-            elif 2 * count_named_incarnations(entry.get_data()) >= self.member_count:
+            elif (
+                entry.kind == EntryKind.INCARNATIONS
+                and 2 * count_named_incarnations(entry.get_data()) >= self.member_count
+            ):
                 return True
         return False
 

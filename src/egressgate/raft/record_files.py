@@ -2,15 +2,15 @@
 
 A member appends an entry only once it has the entry's files, so every acknowledgement covers them. A file
 that goes missing later is damage. As with a damaged entry, the member goes on without a file only when every
-other member has answered that it has no readable copy. Waiting for an unreadable one would stop the group,
-and would not make it safer. Its copy is retried in the background, and its loss is not logged.
+other member has answered that it has no readable copy, or is excluded and down. Waiting for those would stop
+the group, and would not make it safer. The copy is retried in the background, and the loss is not logged.
 
 A refilled entry commits before any member has its files, so a verified member copies those in the background.
 An unverified one may have lost a copy that a recovery counted. It therefore needs them like any other file.
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Protocol
 
 from egressgate.ledger.payload_file import PayloadFile
@@ -31,7 +31,16 @@ class FileIndex(Protocol):
 
 
 class RecordFiles:
-    def __init__(self, payloads: PayloadStore, peer_files: PeerFiles, index: FileIndex) -> None:
+    def __init__(
+        self,
+        payloads: PayloadStore,
+        peer_files: PeerFiles,
+        index: FileIndex,
+        select_sources: Callable[[Sequence[int]], Awaitable[list[int]]],
+    ) -> None:
+        """`select_sources` returns those of the given members whose silence must delay a file."""
+        self._select_sources = select_sources
+        self._may_await_excluded_member = False  # From a failed fetch until one finds every file.
         self.absent_files: set[PayloadFile] = set()  # No member could read them when this process asked.
         self._payloads = payloads
         self._peer_files = peer_files
@@ -53,6 +62,8 @@ class RecordFiles:
 
     async def fetch_files(self, files: Sequence[PayloadFile], member_ids: Sequence[int]) -> list[PayloadFile]:
         """Copy `files` from other members. Return those that none can read, or raise `UnavailableError`."""
+        if self._may_await_excluded_member:
+            member_ids = await self._select_sources(member_ids)
         absent_files = []
         for start in range(0, len(files), CONCURRENT_FILE_COUNT):
             batch = files[start : start + CONCURRENT_FILE_COUNT]
@@ -63,7 +74,9 @@ class RecordFiles:
                 if outcome is False or isinstance(outcome, UnreadableFileError):
                     absent_files.append(file)
                 elif isinstance(outcome, BaseException):
+                    self._may_await_excluded_member = True
                     raise outcome
+        self._may_await_excluded_member &= bool(absent_files)
         return absent_files
 
     def _select_missing(self, files: Iterable[PayloadFile]) -> list[PayloadFile]:

@@ -1,10 +1,12 @@
 """The state that a member keeps in every role, and the effects that the core hands to its driver."""
 
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
+from egressgate.raft.membership import Membership, MembershipReader
 from egressgate.raft.messages import NO_INCARNATION, Message
 from egressgate.storage.entries import RaftEntry
 from egressgate.storage.log_window import LogWindow
@@ -45,6 +47,21 @@ class MemberState:
     log: LogWindow
     commit_index: int
     weak_quorum_count: int = 0
+    # During `node exclude`, by member ID: the incarnations whose disks an administrator has declared intact.
+    forced_incarnations: Mapping[int, int] = field(default_factory=dict)
+    membership_reader: MembershipReader = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.membership_reader = MembershipReader(self.log, self.member_count)
+
+    def get_membership(self) -> Membership:
+        return self.membership_reader.find_newest_entry()[1]
+
+    def get_forced_ids(self, get_incarnation: Callable[[int], int]) -> frozenset[int]:
+        """Return the members of `forced_incarnations`, or none if one of them has another incarnation."""
+        forced = self.forced_incarnations
+        is_current = all(get_incarnation(member_id) == forced[member_id] for member_id in forced)
+        return frozenset(forced if is_current else ())
 
     def list_peer_ids(self) -> list[int]:
         """Start at the next ID, so that repeated leadership transfers tend to visit every member."""

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from functools import cached_property
 
+from egressgate.transport.config import DEFAULT_EXCLUSION_TIMEOUT_SECONDS
+
 
 @dataclass(frozen=True)
 class RaftTiming:
@@ -37,6 +39,18 @@ class RaftTiming:
     # A follower that has found its leader's link slow grants pre-votes for this long.
     # The others' probes can take far longer than its own.
     slow_link_verdict_seconds: float = 60.0
+    # The silence after which a leader excludes a follower.
+    exclusion_timeout_seconds: float = DEFAULT_EXCLUSION_TIMEOUT_SECONDS
+
+    @cached_property
+    def exclusion_probe_seconds(self) -> float:
+        """A silent member has this long to answer a last request before its exclusion."""
+        return 2 * self.heartbeat_seconds
+
+    @cached_property
+    def stall_report_seconds(self) -> float:
+        """After this time without a leader, a member's replies name the members that it waits for."""
+        return 2 * self.election_timeout_seconds
 
     @cached_property
     def probe_silence_seconds(self) -> float:

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import UnavailableError, UpgradeNeededError
-from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.records import StoreSetting, decode_record
 from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.timing import MAX_BACKOFF_SECONDS, PEER_TIMEOUT_SECONDS
 
@@ -33,6 +33,16 @@ class FeatureNegotiator:
     def is_enabled(self, name: str) -> bool:
         value = self._replica.store.settings.get(_FEATURES_SETTING)
         return value is not None and name in _NAMES_DECODER.decode(value)
+
+    def is_recorded(self, name: str) -> bool:
+        """Like `is_enabled`, with the records that a reboot has left unapplied."""
+        node = self._replica.node
+        return self.is_enabled(name) or any(
+            isinstance(record, StoreSetting)
+            and record.name == _FEATURES_SETTING
+            and name in _NAMES_DECODER.decode(record.value or b"")
+            for record in map(decode_record, node.iterate_records(node.applied_index + 1))
+        )
 
     def are_all_enabled(self) -> bool:
         """Return whether every member has reported all the features of this release."""

@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.exclusion import EXCLUDE_MEMBER, describe_stall
 from egressgate.api.log import LEADER_HEADER
 from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.stop import STOP
@@ -20,7 +21,7 @@ from egressgate.authorization.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
-from egressgate.transport.error_body import OverloadedError, encode_error
+from egressgate.transport.error_body import OverloadedError, decode_error, encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint, is_chunk_path
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
@@ -78,7 +79,17 @@ class Forwarder:
         with open_task_scope() as spawn:
             if request.send_heartbeat is not None and len(request.body) > MAX_HEDGED_BYTES:
                 spawn(_send_heartbeats_forever(request.send_heartbeat, self._is_waiting_for_peers))
-            return await self._serve_or_forward(request)
+            response = await self._serve_or_forward(request)
+        is_delayed = response.status in (HTTPStatus.MISDIRECTED_REQUEST, HTTPStatus.SERVICE_UNAVAILABLE)
+        if is_delayed and request.path != EXCLUDE_MEMBER.path:
+            return self._explain_stall(response)
+        return response
+
+    def _explain_stall(self, response: Response) -> Response:
+        """A client drops the text of a 421, so that becomes a 503."""
+        if awaited_ids := self._replica.excluder.build_report().awaited_ids:
+            return encode_error(UnavailableError(f"{decode_error(response)}: {describe_stall(awaited_ids)}"))
+        return response
 
     def _is_waiting_for_peers(self) -> bool:
         """Return whether this replica forwards, or has leaves to replicate, witness or deliver."""

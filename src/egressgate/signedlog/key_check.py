@@ -70,10 +70,13 @@ class KeyCheck:
         return vkey is not None and (vkey not in own_keys or any(map(self._keyring.find_key, own_keys)))
 
     async def check_stop(self, require_member_files: Callable[[int], Awaitable[None]]) -> StopVerdict:
-        """Return whether the other members that are verified, with keys, space and files, are a majority."""
+        """Return whether the other members that are verified, with keys, space and files, are a quorum."""
         node, request = self._node, msgspec.msgpack.encode(_MissingKeyRequest())
+        included_ids = node.membership_control.get_membership().new_ids
 
         async def fetch_unavailable_reason(member_id: int) -> str | None:
+            if member_id not in included_ids:
+                return "excluded"
             try:
                 reply = await node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
                 if not reply:

@@ -34,6 +34,7 @@ from egressgate.ledger.vendor_trust import find_accepted_authority
 from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.exclusion import EXCLUSION_FEATURE
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.file_repair import FileRepairer
 from egressgate.signedlog.file_search import FileSearch, LogLoss
@@ -90,13 +91,19 @@ class SignedLog(Generic[State]):
         self.is_payload_lost = replica.store.is_payload_lost
         self.file_repairer = FileRepairer(replica)
         self._orphan_collector = OrphanCollector(replica, self._confirm_complete_log)
-        self.features = FeatureNegotiator(replica, feature_names)
+        self.features = FeatureNegotiator(replica, (*feature_names, EXCLUSION_FEATURE))
         read_index = ReadIndex(replica.node, replica.calls, self.require_complete_log)
         self.catch_up_with_leader, self.confirm_copy = (
             read_index.catch_up_with_leader,
             read_index.confirm_copy,
         )
         self.restore_check = RestoreCheck(replica, read_index, self._get_publisher)
+        self.excluder = excluder = replica.excluder
+        excluder.may_exclude = lambda: (
+            self.restore_check.is_checked and self.features.is_enabled(EXCLUSION_FEATURE)
+        )
+        excluder.has_feature_record = functools.partial(self.features.is_recorded, EXCLUSION_FEATURE)
+        excluder.has_restore_record = self.restore_check.has_own_record
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.prove_roster = functools.partial(prove_roster, replica, self._get_publisher)
@@ -158,6 +165,7 @@ class SignedLog(Generic[State]):
                     self._publisher.publish_forever,
                     self.features.enable_features,
                     self.restore_check.check_members,
+                    self.excluder.exclude_forever,
                 )
                 for leader_task in (*own_tasks, *leader_tasks):
                     spawn_task(leader_task())
@@ -256,6 +264,10 @@ class SignedLog(Generic[State]):
         """Return once `store` reflects everything that was committed before the call."""
         self.require_leadership()
         await self._node.confirm_leadership()
+
+    async def prepare_shutdown(self) -> None:
+        await self.excluder.prepare_shutdown()
+        await self.transfer_leadership()
 
     async def transfer_leadership(self) -> None:
         await self._node.transfer_leadership()
@@ -563,6 +575,7 @@ class SignedLog(Generic[State]):
 
     def collect_metrics(self) -> dict[str, float]:
         return self._node.collect_metrics() | {
+            **self.excluder.build_report().collect_metrics(),
             "log_size": self.store.head.size,
             "log_witnessed_size": self.store.head.witnessed_size,
             "log_missing_payloads": self.file_repairer.missing_count,

@@ -20,6 +20,7 @@ from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.work_monitor import WorkMonitor
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.exclusion import MemberExcluder
 from egressgate.signedlog.file_prefetch import FilePrefetcher
 from egressgate.signedlog.key_check import KeyCheck
 from egressgate.signedlog.keyring import Keyring
@@ -68,6 +69,7 @@ def load_settings(config: SignedLogConfig) -> ReplicaSettings:
         bootstrap,
         lambda: load_signing_keys(config.key_directory),
         config.recheck_interval_seconds,
+        RaftTiming(exclusion_timeout_seconds=config.exclusion_timeout_seconds),
     )
 
 
@@ -86,7 +88,12 @@ class LogReplica(Generic[State]):
             state_type, lambda index: self.node.read_record(index), self._handle_change, self.schedule_rebuild
         )
         self.peer_files = PeerFiles(peers, {self.payloads.directory_name: self.payloads}.get)
-        record_files = RecordFiles(self.payloads, self.peer_files, self.store.files)
+        record_files = RecordFiles(
+            self.payloads,
+            self.peer_files,
+            self.store.files,
+            lambda ids: self.excluder.select_file_sources(ids),
+        )
         self.node: RaftNode = RaftNode(
             member_id, settings.member_count, environment, peers, self.store, settings.timing, record_files
         )
@@ -98,6 +105,7 @@ class LogReplica(Generic[State]):
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
         self.calls.add_handler(PeerChunksRequest, self.peer_files.serve_chunks)
+        self.excluder: MemberExcluder = MemberExcluder(self.node, self.calls, settings.timing)
         self.peer_files.call_on_link = self._call_leader_on_link
         self.slow_leader = SlowLeaderDetector(
             self.node, settings.timing, self.calls, environment.disk, directory, disk_monitor

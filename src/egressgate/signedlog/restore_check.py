@@ -1,7 +1,8 @@
 """Records in the log that the group was restored from `node backup`, which no other party may notice.
 
 1. A replica that starts from a backup has a restore record on its own disk.
-2. After an election that can have lost records, the leader asks every member for one. It commits the result.
+2. After an election that can have lost records, the leader asks every included member for one. It commits
+   the result, and excludes nobody before that.
 3. A replica clears its record once the log has that result, or if no such election has followed its restore.
 """
 
@@ -16,6 +17,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api.exclusion import EXCLUDE_COMMAND
 from egressgate.api.log import Empty
 from egressgate.api.recovery import PendingRestore
 from egressgate.errors import (
@@ -190,7 +192,7 @@ class RestoreCheck:
         return self._replica.node.has_weak_election_since(_follows_check)
 
     async def _ask_members(self) -> None:
-        member_ids = range(self._replica.node.member_count)
+        member_ids = sorted(self._replica.node.membership_control.get_membership().included_ids)
         replies = await asyncio.gather(*map(self._ask_member, member_ids))
         if self.is_checked:
             return
@@ -200,8 +202,9 @@ class RestoreCheck:
         # A backup from before the log's first entry equals an empty disk, which has no record either.
         elif None in replies and self._replica.node.has_weak_election_since(_follows_check, after_index=1):
             raise UnavailableError(
-                f"most replicas were rebooted or restored, and member {replies.index(None)} has not said "
-                "which; start it, or run the log's `recover` command"
+                f"most replicas were rebooted or restored, and member {member_ids[replies.index(None)]} has "
+                "not said which; start it, or run the log's `recover` command. If no disk was restored, run "
+                f"`{EXCLUDE_COMMAND}`"
             )
         else:
             await self._commit_result(int(self._replica.environment.get_time_seconds()), self.get_restore())
@@ -220,7 +223,10 @@ class RestoreCheck:
             return None
 
     async def _handle_query(self, _sender_id: int, _query: _RestoreQuery) -> bytes:
-        return b"" if read_restore_time(self._replica.environment.disk) is None else b"restored"
+        return b"restored" if self.has_own_record() else b""
+
+    def has_own_record(self) -> bool:
+        return read_restore_time(self._replica.environment.disk) is not None
 
     async def _commit_result(self, time_seconds: int, restore: Restore | None) -> None:
         previous = self._replica.store.settings.get(_SETTING)

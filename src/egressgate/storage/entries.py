@@ -33,6 +33,7 @@ class EntryKind(IntEnum):
     APPLICATION = 0
     # Names the unverified incarnations that the leader knows of, possibly none. Every term starts with one.
     INCARNATIONS = 1
+    MEMBERSHIP = 2  # Names the members that count in a quorum. See `raft.membership`.
 
 
 _MAX_KIND = max(EntryKind).value

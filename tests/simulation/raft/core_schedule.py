@@ -93,8 +93,11 @@ class RandomSchedule:
     def _take_backup(self, member_id: int) -> None:
         self._backups[member_id].append(self.simulator.take_backup(member_id))
 
+    def _list_lost_ids(self) -> list[int]:
+        return [member.member_id for member in self.simulator.members if member.has_lost_data]
+
     def _restore_backup(self, member_id: int) -> None:
-        lost_ids = [member.member_id for member in self.simulator.members if member.has_lost_data]
+        lost_ids = self._list_lost_ids()
         if len(lost_ids) >= self._max_lost_count:
             member_id = self._random.choice(lost_ids)
         backups = self._backups[member_id]
@@ -110,6 +113,7 @@ def heal_group(simulator: CoreSimulator) -> None:
         leaders = [member for member in simulator.members if member.leadership]
         if leaders and all(
             member.replica.is_verified
+            and member.replica.get_membership().is_full
             and member.replica.log.last == leaders[0].replica.log.last
             and member.replica.commit_index == member.replica.log.last.log_index >= len(simulator.committed)
             for member in simulator.members

@@ -6,10 +6,12 @@ There is no clock: a schedule decides which packet arrives, which sync finishes 
 import random
 from collections.abc import Callable, Coroutine, Iterable
 from typing import NamedTuple
+from unittest.mock import patch
 
 from egressgate.errors import VerificationError
 from egressgate.raft.core import RaftCore
 from egressgate.raft.leader import Leadership
+from egressgate.raft.membership import MembershipReader
 from egressgate.raft.messages import Message
 from egressgate.raft.replica import MemberState
 from egressgate.raft.storage import RaftStorage
@@ -147,6 +149,20 @@ class CoreSimulator:
             member.leadership.start_transfer()
             self._flush_effects(member)
 
+    def exclude_members(self, leader_id: int, member_ids: Iterable[int]) -> None:
+        """Ask with sequence 0, which every member has answered. Safety must not depend on silence."""
+        member = self.members[leader_id]
+        if member.leadership is not None:
+            with patch.object(member.leadership, "list_replied_ids", lambda _: frozenset()):
+                member.leadership.exclude_members(frozenset(member_ids), 0)
+            self._flush_effects(member)
+
+    def force_membership(self, member_ids: Iterable[int]) -> None:
+        """Give `member_ids` an administrator's statement that their disks are intact."""
+        incarnations = {member_id: self.members[member_id].replica.incarnation for member_id in member_ids}
+        for member in self.members:
+            member.replica.forced_incarnations = incarnations if member.member_id in incarnations else {}
+
     def restart_process(self, member_id: int) -> None:
         self.members[member_id].start_process()
 
@@ -201,6 +217,7 @@ class CoreSimulator:
         self._check_leader(member)
         self._check_commits(member)
         self._check_reads(member)
+        self._check_membership(member)
         member.replica.log.evict_entries(member.replica.commit_index)
 
     def _check_leader(self, member: Member) -> None:
@@ -222,6 +239,15 @@ class CoreSimulator:
             if self.committed[index - 1][0] != digest:
                 raise ViolationError("committed-entry-changed", f"two entries committed at index {index}")
         member.checked_index = replica.commit_index
+
+    def _check_membership(self, member: Member) -> None:
+        if member.leadership is not None:
+            replica = member.replica
+            _, stored = MembershipReader(replica.log, replica.member_count).find_newest_entry()
+            if stored != member.leadership.membership:
+                raise ViolationError(
+                    "membership-lost", f"member {member.member_id} would restart with {stored}"
+                )
 
     def _check_reads(self, member: Member) -> None:
         for leadership, sequence, index, committed_count in member.reads:

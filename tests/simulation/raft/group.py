@@ -5,8 +5,10 @@ from collections.abc import Awaitable
 from typing import TypeVar
 
 from egressgate.node.environment import Environment
+from egressgate.node.waiting import run_with_background_tasks
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.slow_link import PaddingRequest, serve_padding
+from egressgate.signedlog.exclusion import MemberExcluder
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.storage.sealed import seal, unseal
 from egressgate.transport.interfaces import PeerNetwork
@@ -44,6 +46,10 @@ class RecordList:
 
 class RecordNode(RaftNode):
     machine: RecordList
+    excluder: MemberExcluder
+
+    async def run(self) -> None:
+        await run_with_background_tasks(super().run(), self.run_while_leader(self.excluder.exclude_forever))
 
 
 class RaftGroup:
@@ -100,6 +106,9 @@ class RaftGroup:
             node.machine = machine
             calls = CallDispatcher()
             calls.add_handler(PaddingRequest, serve_padding)
+            node.excluder = MemberExcluder(node, calls, self._timing)
+            node.excluder.may_exclude = node.excluder.has_feature_record = lambda: True
+            node.set_call_handler(calls.handle_call)
             peers.set_bulk_handler(calls.handle_call)
             return node
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from egressgate.raft import leader, quorum
+from egressgate.raft import quorum
 from egressgate.raft.core import RaftCore
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import NO_INCARNATION, VoteReply
@@ -22,14 +22,16 @@ _name_incarnations = Leadership._name_incarnations
 
 
 def count_plain_votes(core, candidacy):
-    return count_votes([True] * len(candidacy.voters), core.replica.member_count)
+    return count_votes(dict.fromkeys(candidacy.voters, True), core.replica.get_membership())
 
 
 def find_plain_match_level(leadership):
-    return find_quorum_level([(member.match_index, True) for member in leadership._members])
+    return find_quorum_level(
+        [(member.match_index, True) for member in leadership._members], leadership.membership
+    )
 
 
-def find_level_among_verified(reports):
+def find_level_among_verified(reports, _included_ids):
     """Leave the members that replied as unverified out of the count, instead of counting them as absent."""
     values = sorted((value for value, is_verified in reports if is_verified or not value), reverse=True)
     return QuorumLevel(values[len(values) // 2] if values else min(reports)[0], is_weak=False)
@@ -69,18 +71,18 @@ def keep_progress(leadership, member_id, incarnation):
     return progress
 
 
-def reuse_record_of_earlier_term(leadership):
+def reuse_record_of_earlier_term(leadership, *arguments):
     """Let the newest record of an earlier term stand in for a new one."""
     log = leadership._replica.log
     earlier_indexes = [
         index
-        for index in range(1, leadership.first_index)
+        for index in range(1, getattr(leadership, "first_index", log.last.log_index + 1))
         if log.get_entries(index, index)[0].kind == EntryKind.INCARNATIONS
     ]
     for progress in leadership._members:
         if earlier_indexes and progress.incarnation != NO_INCARNATION and not progress.is_verified:
             progress.naming_index = earlier_indexes[-1]
-    _name_incarnations(leadership)
+    _name_incarnations(leadership, *arguments)
 
 
 def accept_any_vote_reply(core, reply):
@@ -120,11 +122,7 @@ MUTATIONS.add_mutation(
 MUTATIONS.add_mutation(
     "marker-written-after-reply", (RaftStorage, "store_changes", store_changes_with_late_marker)
 )
-MUTATIONS.add_mutation(
-    "majority-among-verified-only",
-    (quorum, "find_quorum_level", find_level_among_verified),
-    (leader, "find_quorum_level", find_level_among_verified),
-)
+MUTATIONS.add_mutation("majority-among-verified-only", (quorum, "_find_set_level", find_level_among_verified))
 MUTATIONS.add_mutation(
     "record-does-not-name-incarnation",
     (RaftCore, "_is_verification_notice", lambda _, request: request.verified_incarnation != NO_INCARNATION),

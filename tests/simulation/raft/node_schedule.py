@@ -5,17 +5,20 @@ import contextlib
 from collections import Counter
 
 from egressgate.errors import CorruptStateError, UnavailableError
+from tests.simulation.exclusion_nemesis import FAST_EXCLUSION_TIMING, ExclusionNemesis
 from tests.simulation.nemesis import FaultDomain, Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError
 from tests.simulation.raft.group import RaftGroup, RecordNode
-from tests.simulation.runtime.loop import run_simulation
+from tests.simulation.runtime.loop import run_simulation, wait_until
 
 FAULT_COUNT = 25
 
 
 class NodeSchedule:
-    def __init__(self, seed: int) -> None:
-        self.group = RaftGroup((3, 5)[seed % 2], seed)
+    def __init__(self, seed: int, has_exclusions: bool) -> None:
+        self.group = RaftGroup((3, 5)[seed % 2], seed, FAST_EXCLUSION_TIMING if has_exclusions else None)
+        self._has_exclusions = has_exclusions
+        self.counts = Counter(faults=FAULT_COUNT)
         self._random = self.group.world.create_generator()
         self._acknowledged: dict[int, bytes] = {}
         self._exposed_indexes = [0] * len(self.group.hosts)
@@ -27,7 +30,11 @@ class NodeSchedule:
         domain = FaultDomain(
             group.hosts, len(group.hosts) // 2, lambda host: host.program, has_checksummed_state=False
         )
-        nemesis = Nemesis(group.world, [domain])
+        nemesis = (
+            ExclusionNemesis(group.world, [domain], lambda host: host.program.excluder)
+            if self._has_exclusions
+            else Nemesis(group.world, [domain])
+        )
         tasks = []
         for _ in range(FAULT_COUNT):
             await asyncio.sleep(self._random.uniform(0, 1.5))
@@ -40,11 +47,35 @@ class NodeSchedule:
         await group.wait_for_convergence()
         await self._commit_last_record()
         await group.wait_for_convergence()
+        if isinstance(nemesis, ExclusionNemesis):
+            await self._reboot_beside_dead_members()
+            self.counts["membership_entries"] = nemesis.count_membership_entries()
         for task in tasks:
             if not task.cancelled():
                 task.result()
         if not self._acknowledged.items() <= group.history.items():
             raise ViolationError("acknowledged-record-lost", "the final log lacks an acknowledged record")
+
+    async def _reboot_beside_dead_members(self) -> None:
+        """Once a dead minority is excluded, the others may reboot in any combination."""
+        group = self.group
+        hosts = self._random.sample(group.hosts, len(group.hosts))
+        dead_count = self._random.randint(1, len(hosts) // 2)
+        for host in hosts[:dead_count]:
+            host.cut_power()
+        survivors = hosts[dead_count:]
+        await wait_until(
+            lambda: all(
+                len(host.program.excluder.build_report().excluded_ids) == dead_count for host in survivors
+            )
+        )
+        await self._commit_last_record()
+        for host in self._random.sample(survivors, self._random.randint(1, len(survivors))):
+            host.cut_power()
+            host.start_process()
+        await self._commit_last_record()
+        await group.start_members()
+        await group.wait_for_convergence()
 
     async def _commit_last_record(self) -> None:
         # The scrub may still find an injected bit flip, which makes a leader step down once.
@@ -92,11 +123,11 @@ class NodeSchedule:
                     )
 
 
-def run_node_seed(seed: int) -> RunSummary:
+def run_node_seed(seed: int, has_exclusions: bool = False) -> RunSummary:
     async def run_schedule() -> RunSummary:
-        schedule = NodeSchedule(seed)
+        schedule = NodeSchedule(seed, has_exclusions)
         await schedule.run_schedule()
-        counts = Counter(faults=FAULT_COUNT, records=len(schedule.group.history))
+        counts = schedule.counts + Counter(records=len(schedule.group.history))
         return RunSummary(schedule.group.world.compute_run_digest(), counts)
 
     return run_simulation(run_schedule())

@@ -17,6 +17,7 @@ from egressgate.modellog.service import ModelLogService
 from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT
 from egressgate.privacy.noise import Noise, NoiseSource
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
+from egressgate.raft.timing import RaftTiming
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.config import TlsConfig
@@ -58,6 +59,7 @@ class LogGroup:
         self.origin = f"egressgate/{name}/0123456789abcdef"
         self.owner_key, self.auditor_key = derive_key(f"{name}/owner"), derive_key(f"{name}/auditor")
         self._create_service = create_service
+        self.timing = RaftTiming()  # Of each process that starts later.
         mirror = Mirror(
             "shard-0", SHARD_KEY.verifier.encode(), tuple(f"https://{name}" for name in SHARD_NAMES)
         )
@@ -122,7 +124,7 @@ class LogGroup:
             *(self._derive_replica_key(member_id, epoch) for epoch in (0, MAX_EPOCH)),
         ]
         settings = ReplicaSettings(
-            member_id, len(self.hosts), self.bootstrap, lambda: keys, RECHECK_INTERVAL_SECONDS
+            member_id, len(self.hosts), self.bootstrap, lambda: keys, RECHECK_INTERVAL_SECONDS, self.timing
         )
         return self._create_service(settings, environment, peers)
 
