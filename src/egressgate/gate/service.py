@@ -182,6 +182,7 @@ class GateService:
             gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
         )
         ReadEndpoints(log).add_routes(router)
+        log.excluder.add_routes(router, owner, "gate")
 
     async def _get_clock(self, _message: Empty, _: Request) -> TimeReply:
         await self.log.confirm_leadership()
@@ -230,7 +231,7 @@ class GateService:
         return msgspec.structs.replace(response, headers=headers)
 
     async def prepare_shutdown(self) -> None:
-        await self.log.transfer_leadership()
+        await self.log.prepare_shutdown()
 
     def is_ready(self) -> bool:
         ledger, head = self.log.store.state, self.log.store.head

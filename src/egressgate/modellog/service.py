@@ -127,7 +127,7 @@ class ModelLogService:
         return await self._forwarder.serve_request(request)
 
     async def prepare_shutdown(self) -> None:
-        await self.log.transfer_leadership()
+        await self.log.prepare_shutdown()
 
     def is_ready(self) -> bool:
         return self.log.is_ready()
@@ -183,6 +183,7 @@ class ModelLogService:
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
         )
         add_report_routes(router, self.log)
+        self.log.excluder.add_routes(router, roles, "model-log")
         RestoreEndpoints(self.log).add_routes(router)
         router.add_endpoint(READ_WITHDRAWAL_POSITIONS_PAGE, self._withdrawals.read_position_page, roles)
         router.add_endpoint(READ_WITHDRAWAL_RANGES, self._withdrawals.read_ranges, roles)
