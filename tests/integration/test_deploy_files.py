@@ -24,6 +24,7 @@ from egressgate.owner.token_key import TokenKeyConfig
 from egressgate.releaser.accumulator.config import AccumulatorConfig, TrainerConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
+from egressgate.shard.ingest_config import IngestConfig
 from egressgate.transport.rpc import Endpoint
 from egressgate.witness.config import WitnessConfig
 from tests.support.cluster import run_cli, wait_until
@@ -82,6 +83,7 @@ def test_configuration_page_names_every_key():
     types = (
         ModelLogConfig,
         ShardConfig,
+        IngestConfig,
         WitnessConfig,
         ReleaserConfig,
         AccumulatorConfig,

@@ -92,7 +92,7 @@ class MachineCluster(RunningCluster):
 
 @contextlib.contextmanager
 def provision_machines(
-    directory: Path, plans: Sequence[Plan], public_url: str | None = None
+    directory: Path, plans: Sequence[Plan], public_url: str | None = None, payload_uri: str | None = None
 ) -> Iterator[MachineCluster]:
     """Yield a stopped vendor on machines 11 to 14, and a site for each plan. The first has a witness."""
     settings = NodeSettings(runtime_root=str(generate_runtime_root()))
@@ -114,7 +114,13 @@ def provision_machines(
             settings=settings,
         )
         sites.append(SiteDefinition(layout, build_budget(), plan))
-    provision_cluster(directory, vendor, sites, clock_offset_seconds=compute_clock_offset(START_TIME))
+    provision_cluster(
+        directory,
+        vendor,
+        sites,
+        clock_offset_seconds=compute_clock_offset(START_TIME),
+        payload_uri=payload_uri,
+    )
     cluster = MachineCluster(directory)
     for node in cluster.topology.nodes:
         cluster.install_node(node)
@@ -131,7 +137,8 @@ class Balancer:
     failure_status = 502  # For a node to which it cannot connect.
     _reload_signal = signal.SIGHUP
 
-    def __init__(self, cluster: RunningCluster, public_url: str) -> None:
+    def __init__(self, cluster: RunningCluster, public_url: str, ingest_node: str = "") -> None:
+        """With `ingest_node`, it is the balancer on that node's machine."""
         self._source, self._directory = cluster.directory / "vendor/balancer", cluster.directory / "balancer"
         port = urlsplit(public_url).port
         self._address = f"127.0.0.1:{port}"
@@ -144,7 +151,8 @@ class Balancer:
         )
         assert self._address in self.config_text
         (self._source / self.config_name).write_text(self.config_text)
-        shutil.copytree(self._source, self._directory)
+        shutil.copytree(self._source, self._directory, symlinks=True)
+        self._source, self._directory = self._source / ingest_node, self._directory / ingest_node
 
     def _build_command(self) -> list[str | Path]:
         return ["nginx", "-p", self._directory, "-c", self.config_name, "-e", "stderr", "-g", "daemon off;"]

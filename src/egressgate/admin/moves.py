@@ -60,6 +60,7 @@ class MoveResult(msgspec.Struct, frozen=True, kw_only=True):
     direct_sites: list[str]  # They keep the old address.
     needs_certificate: bool  # Another authority issued the node's certificate, which is unchanged.
     needed_serial: int | None = None  # The lowest that the new certificate of that authority may have.
+    needs_ingest_routes: bool = False  # The ingest nodes' routes have changed.
     needs_serial_update: bool = False  # The roster of the organisation's own log admits the destroyed copy.
 
 
@@ -99,6 +100,11 @@ def move_node(
         if old.role == "accumulator":
             raise InputError(
                 "an accumulator has no data to move; run `site add-accumulator` with its new address"
+            )
+        if old.role == "ingest-node":
+            raise InputError(
+                "an ingest node has no data to move; run `vendor add-ingest` with the new address, and then "
+                f"`vendor remove-ingest {old.name}`"
             )
         layout = _replace_address(organisation.layout, old.address, address)
         new = _find_node(layout, name)
@@ -166,6 +172,9 @@ def move_node(
             path for path in dict.fromkeys(changed_files) if path != organisation.get_config_file(new)
         ],
         needs_balancer_reload=new.public_url is not None,
+        needs_ingest_routes=bool(
+            new.group and isinstance(layout, VendorLayout) and layout.list_ingest_nodes()
+        ),
         needs_roster_update=address != move.old_address and move.old_address.url in roster_urls,
         direct_sites=direct_sites if address != move.old_address else [],
         needs_certificate=not is_built_in,
@@ -258,8 +267,8 @@ def _edit_node_configs(
     editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout
 ) -> None:
     for node in organisation.layout.list_nodes():
-        # An accumulator has no peers. `_edit_site_clients` edits its `gate_urls`.
-        if node.role == "accumulator" or not (path := organisation.get_config_file(node)).exists():
+        # The other roles have no peers. `_edit_site_clients` edits an accumulator's `gate_urls`.
+        if node.role not in _CONFIG_TYPES or not (path := organisation.get_config_file(node)).exists():
             continue
         document = editor.open_document(path, _CONFIG_TYPES[node.role])
         if new.group is not None and node.group == new.group:

@@ -74,10 +74,11 @@ def is_authority_external(organisation: Organisation, tls: TlsConfig) -> bool:
 
 def describe_needed_certificate(organisation: Organisation, node: NodeLayout, serial: int) -> str:
     directory = organisation.get_tls_config(node.directory_name).key_file.parent
+    public_host = " and that of the public URL" if node.role == "ingest-node" else ""
     return (
         f"Before you start {node.name}, replace the key and the certificate in {directory} with ones from "
         f"your own authority: OU={node.role}, CN={node.name}, serialNumber={serial}, "
-        f"for host {node.address.host}."
+        f"for host {node.address.host}{public_host}."
     )
 
 

@@ -21,6 +21,7 @@ class OperatorConfig(Config, frozen=True, kw_only=True):
     model_log: TrustAnchor
     model_log_urls: tuple[str, ...]  # By member ID.
     shards: tuple[Mirror, ...]
+    ingest_urls: tuple[str, ...] | None = None  # They serve the payload files of every shard.
     # The vendor's witnesses that are not the model log's. A merge asks them too whether a mirror is behind.
     other_witness_urls: tuple[str, ...] | None = None
     registry_directory: Path  # One signed `Enrolment` for each site; see `aggregator.registry`.

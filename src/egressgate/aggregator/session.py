@@ -13,6 +13,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.model_log_client import History, ModelLogClient
 from egressgate.aggregator.registry import load_enrolment_notes, load_enrolments
 from egressgate.aggregator.witness_reader import WitnessReader
+from egressgate.api.ingest import INGEST_NODE_ROLE
 from egressgate.authorization.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
@@ -73,6 +74,15 @@ class Session:
             )
         return mirror.urls
 
+    def list_ingest_urls(self, mirror: Mirror) -> tuple[str, ...]:
+        """Return the base URLs at which the ingest nodes serve `READ_SITE_CHUNKS` of the shard."""
+        urls = (self.config and self.config.ingest_urls) or ()
+        return tuple(f"{url}/{mirror.shard}-{index % len(mirror.urls)}" for index, url in enumerate(urls))
+
+    def get_payload_urls(self, mirror: Mirror) -> tuple[str, ...]:
+        """Return every base URL for `READ_SITE_CHUNKS`, those of the ingest nodes first."""
+        return (*self.list_ingest_urls(mirror), *self.get_shard_urls(mirror))
+
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)
         return WitnessReader(
@@ -97,7 +107,7 @@ async def open_session(
 ) -> AsyncIterator[Session]:
     """Without `timeout_seconds`, only requests are limited: a merge's duration grows with its input."""
     async with (
-        create_internal_client(config.tls, ["shard", "model-log"]) as http,
+        create_internal_client(config.tls, ["shard", "model-log", INGEST_NODE_ROLE]) as http,
         create_outbound_client(config.outbound) as outbound_http,
     ):
         load_registry = functools.partial(load_enrolments, config.registry_directory, *config.vendor_keys)

@@ -48,6 +48,10 @@ def start_cluster(
         float | None,
         typer.Option("--recheck-interval", metavar="S", help="Of idle gates, at most. [default: 3600]"),
     ] = None,
+    payload_uri: Annotated[
+        str | None,
+        typer.Option(metavar="URI", help="An object store for payloads. [default: the shards' disks]"),
+    ] = None,
     host: HostOption = None,
     timeout_seconds: TimeoutOption = DEFAULT_START_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
@@ -67,6 +71,7 @@ def start_cluster(
         runs_per_period=runs_per_period,
         clock=None if clock is None else parse_time(clock),
         recheck_interval_seconds=recheck_interval_seconds,
+        payload_uri=payload_uri,
     )
     print_progress(f"Starting the cluster in {directory}")
     cluster = local.start_cluster(directory, options, host=host, timeout_seconds=timeout_seconds)

@@ -19,6 +19,7 @@ from egressgate.cli.common import (
 )
 from egressgate.errors import EgressGateError, InputError, RefusedError
 from egressgate.provision.balancer import RELOAD_STEP
+from egressgate.provision.ingest import ROUTES_STEP
 from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -131,6 +132,8 @@ def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
         )
     if result.needs_balancer_reload:
         steps.append(RELOAD_STEP)
+    if result.needs_ingest_routes:
+        steps.append(ROUTES_STEP)
     if result.direct_sites:
         steps.append(f"Forward {result.old_address} to it, for {len(result.direct_sites)} sites.")
     if result.changed_files:

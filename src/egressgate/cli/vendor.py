@@ -16,6 +16,7 @@ from egressgate.admin.vendor_key import rotate_vendor_key
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
+from egressgate.cli import vendor_ingest
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -35,6 +36,7 @@ from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
 from egressgate.provision.balancer import BALANCER_NAME, RELOAD_STEP
 from egressgate.provision.enrolment import EnrolmentRequest
+from egressgate.provision.ingest import ROUTES_STEP
 from egressgate.provision.layout import Address, NodeLayout, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import create_directory, open_output_file
@@ -45,6 +47,7 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 app = create_app(
     "Set up the vendor's services and enrol sites. A node at HOST:PORT also uses the next 2 ports."
 )
+app.add_typer(vendor_ingest.app)
 
 _CONFIG = "--config vendor/operator.toml"
 _ADDRESSES = "HOST:PORT,..."
@@ -94,6 +97,10 @@ def initialize_vendor(
     public_url: Annotated[
         str | None, typer.Option(metavar="URL", help="Sites reach every node at a path under this URL.")
     ] = None,
+    payload_uri: Annotated[
+        str | None,
+        typer.Option(metavar="URI", help="An object store for payloads. [default: the shards' disks]"),
+    ] = None,
     *,
     node_options: options.NodeOptions,
     is_json: JsonOption = False,
@@ -114,6 +121,7 @@ def initialize_vendor(
         layout,
         enrolment_token_key=load_token_key(vendor_key_file) if vendor_key_file else None,
         owner_token_key=load_token_key(owner_key_file) if owner_key_file else None,
+        payload_uri=payload_uri,
     ).vendor_key
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
@@ -278,9 +286,9 @@ def _report_needed_certificates(config: Path, nodes: list[NodeLayout]) -> None:
 
 
 def _describe_balancer_reload(config: Path) -> str:
-    if vendor.load_vendor_record(config.parent).layout.public_url is None:
+    if (layout := vendor.load_vendor_record(config.parent).layout).public_url is None:
         return ""
-    return f"\n{RELOAD_STEP}"
+    return f"\n{RELOAD_STEP}" + (f"\n{ROUTES_STEP}" if layout.list_ingest_nodes() else "")
 
 
 @app.command(
@@ -367,7 +375,7 @@ def write_balancer(
 ) -> None:
     """Write the load balancer's certificate and its nginx and HAProxy files, and list its routes."""
     layout = set_public_url(config, public_url and public_url.removesuffix("/"))
-    routes = {node.url: node.address.url for node in layout.list_nodes()}
+    routes = {node.url: node.address.url for node in layout.list_nodes() if node.public_url}
     directory, organisation = config.parent / BALANCER_NAME, Organisation(config.parent, layout)
     tls = organisation.get_tls_config(BALANCER_NAME)
     is_external = is_authority_external(organisation, load_config(config, OperatorConfig).tls)

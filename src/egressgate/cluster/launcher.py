@@ -34,6 +34,7 @@ _SERVERS: dict[Role, str] = {
     "aggregator": "egressgate.shard.server:serve_shard",
     "model-log": "egressgate.modellog.server:serve_model_log",
     "accumulator": "egressgate.releaser.accumulator.server:serve_accumulator",
+    "ingest": "egressgate.shard.ingest_server:serve_ingest_node",
 }
 
 

@@ -19,8 +19,10 @@ from egressgate.owner.policy import build_budget
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.provision.layout import MIN_WITNESS_COUNT, Address, NodeSettings, SiteLayout, VendorLayout
 from egressgate.provision.site import OWNER_CONFIG_FILE_NAME, add_missing_serials_file
+from egressgate.shard.object_client import parse_payload_uri
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.transport.config import GROUP_SIZES
+from egressgate.transport.redaction import redact_url
 
 MAX_SITE_COUNT = 2000
 MAX_SHARD_COUNT = 256
@@ -55,6 +57,7 @@ class ClusterOptions:
     runs_per_period: int | None = None
     clock: datetime.datetime | None = None
     recheck_interval_seconds: float | None = None
+    payload_uri: str | None = None
 
     def format_values(self) -> dict[str, str]:
         """Return the values that are set, by command-line option."""
@@ -68,6 +71,7 @@ class ClusterOptions:
             "--runs-per-period": self.runs_per_period,
             "--clock": self.clock and self.clock.astimezone(datetime.UTC).isoformat(),
             "--recheck-interval": self.recheck_interval_seconds,
+            "--payload-uri": self.payload_uri and redact_url(self.payload_uri),
         }
         return {name: str(value) for name, value in values.items() if value is not None}
 
@@ -112,6 +116,8 @@ def _check_options(options: ClusterOptions) -> None:
     ):
         if value is not None and not minimum <= value <= maximum:
             raise InputError(f"{name} must be from {minimum} to {maximum}, not {value}")
+    if options.payload_uri is not None:
+        parse_payload_uri(options.payload_uri)
     if options.replica_count not in (None, *GROUP_SIZES):
         raise InputError(f"--replicas must be 3 or 5, not {options.replica_count}")
 
@@ -157,6 +163,7 @@ def provision_local_cluster(directory: Path, options: ClusterOptions) -> None:
         [SiteDefinition(layout, budget, plan) for layout in layouts],
         clock_offset_seconds=compute_clock_offset(options.clock) if options.clock else 0.0,
         options=effective_options.format_values() | options.format_values(),
+        payload_uri=options.payload_uri,
     )
     marker_file.unlink()
 

@@ -3,6 +3,7 @@
 import concurrent.futures
 import functools
 import os
+import signal
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from egressgate.cluster.clock import get_shared_clock_file, set_clock_offset
+from egressgate.cluster.processes import ProcessTable
 from egressgate.cluster.topology import TOPOLOGY_FILE_NAME, Node, Role, Topology, load_topology
 from egressgate.errors import InputError
 from egressgate.ledger.commands import SetBudget
@@ -36,6 +38,7 @@ _ROLES: dict[NodeRole, Role] = {
     "shard": "aggregator",
     "model-log": "model-log",
     "accumulator": "accumulator",
+    "ingest-node": "ingest",
 }
 
 
@@ -53,6 +56,7 @@ def provision_cluster(
     *,
     clock_offset_seconds: float = 0.0,
     options: Mapping[str, str] | None = None,
+    payload_uri: str | None = None,
 ) -> Topology:
     """Write `vendor/`, `sites/SITE/` and the topology file. The hosts in the layouts may be any machines."""
     directory = directory.resolve()
@@ -61,7 +65,7 @@ def provision_cluster(
         raise InputError("two sites have the same name")
     check_distinct_ports(vendor.list_nodes() + [node for layout in layouts for node in layout.list_nodes()])
     clock_file = get_shared_clock_file(directory)
-    operator_config = initialize_vendor(directory / "vendor", vendor, clock_file)
+    operator_config = initialize_vendor(directory / "vendor", vendor, clock_file, payload_uri=payload_uri)
     site_directories = [directory / "sites" / layout.name for layout in layouts]
 
     requests = _map_in_parallel(initialize_site, site_directories, layouts)
@@ -90,6 +94,9 @@ def update_topology(organisation_directory: Path, layout: SiteLayout | VendorLay
             first_index = next(index for index, node in enumerate(topology.nodes) if node.site == site)
             nodes = [node for node in topology.nodes if node.site != site]
             nodes[first_index:first_index] = list_topology_nodes(layout)
+            # No later command would find the process of a node that has been removed.
+            removed_names = {node.name for node in topology.nodes} - {node.name for node in nodes}
+            ProcessTable(directory).stop_processes(sorted(removed_names), signal.SIGTERM)
             write_json_file(directory / TOPOLOGY_FILE_NAME, replace(topology, nodes=tuple(nodes)))
 
 

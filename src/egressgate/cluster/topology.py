@@ -11,7 +11,7 @@ from egressgate.owner.files import read_json_file
 
 TOPOLOGY_FILE_NAME = "topology.json"
 
-Role = Literal["gate", "witness", "aggregator", "model-log", "accumulator"]
+Role = Literal["gate", "witness", "aggregator", "model-log", "accumulator", "ingest"]
 
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,7 +1,5 @@
 """`revocations.json`: the revocations, outside a node's data, so that no restore undoes it."""
 
-import logging
-import time
 from pathlib import Path
 from typing import Literal
 
@@ -18,9 +16,6 @@ from egressgate.transport.config import TlsConfig
 
 REVOCATIONS_FILE_NAME = "revocations.json"
 _MAX_FILE_BYTES = 2**26
-_CHECK_INTERVAL_SECONDS = 0.1  # A system call for each delivery would slow a burst.
-
-logger = logging.getLogger(__name__)
 
 
 class Revocations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -29,6 +24,8 @@ class Revocations(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     vendor_keys: tuple[str, ...] = ()  # After a rotation, from the first to the present one.
     earlier_enrolments: frozenset[str] = frozenset()  # Digests of those that stay valid under a former key.
     removed_sites: dict[str, SiteRemoval] = {}  # By origin digest.
+    # Their names. It is omitted while there is none, because release 0.6.0 refuses it.
+    removed_ingest_nodes: frozenset[str] | msgspec.UnsetType = msgspec.UNSET
 
     def list_vendor_keys(self, configured_key: str) -> tuple[str, ...]:
         """Return all keys of the vendor that has `configured_key`."""
@@ -69,32 +66,3 @@ def load_revocations(path: Path) -> Revocations:
         return msgspec.json.decode(text, type=Revocations)
     except ValueError as error:
         raise InputError(f"{path} is invalid: {error}; copy it again from the vendor's directory") from error
-
-
-class RevocationsReader:
-    """Follows the file without a restart. While it is absent or incomplete, its last contents apply."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._version = self._read_version()
-        self._next_check_time = 0.0
-        self._revocations = load_revocations(path)
-
-    def get_revocations(self) -> Revocations:
-        if (now := time.monotonic()) < self._next_check_time:
-            return self._revocations
-        self._next_check_time = now + _CHECK_INTERVAL_SECONDS
-        if (version := self._read_version()) not in (None, self._version):
-            self._version = version
-            try:
-                self._revocations = load_revocations(self._path)
-            except InputError as error:
-                logger.error("the earlier revocations stay in force: %s", error)
-        return self._revocations
-
-    def _read_version(self) -> tuple[int, int, int] | None:
-        try:
-            status = self._path.stat()
-        except OSError:
-            return None
-        return status.st_ino, status.st_ctime_ns, status.st_size

@@ -22,12 +22,13 @@ from egressgate.errors import EgressGateError, InputError
 from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
+from egressgate.node.file_follower import FileFollower
 from egressgate.node.highest_serial import HighestSerialHandler
 from egressgate.node.logs import configure_logging, get_log_stream, log_loop_exception, log_version
 from egressgate.node.marker_owner import delete_foreign_marker
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.restore import finish_restore
-from egressgate.node.revocations import RevocationsReader, get_revocations_file
+from egressgate.node.revocations import get_revocations_file, load_revocations
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.node.worker_environment import StateService
 from egressgate.node.worker_supervisor import ChildProcess, WorkerOptions, WorkerSupervisor, fork_workers
@@ -60,7 +61,7 @@ def run_node(
 ) -> None:
     """Serve until SIGTERM or SIGINT, then return. SIGHUP reloads the certificates.
 
-    With `workers`, the node is a replica whose service is a `StateService`, and they serve its clients.
+    With `workers`, the node's service is a `StateService`, and they serve its clients.
     Raises `InputError` if the node cannot start, and `SystemExit` with a non-zero code if the service fails.
     """
     disable_core_dumps()
@@ -170,7 +171,7 @@ async def _serve_node(
             http.open_connection,
             http.check_connection,
             time.thread_time,
-            RevocationsReader(get_revocations_file(config.tls)).get_revocations,
+            FileFollower(get_revocations_file(config.tls), load_revocations).get_content,
             http.context.list_authorities,
         )
         service = create_service(environment, network)
@@ -191,16 +192,17 @@ async def _serve_node(
             state.metric_sources.append(network.collect_metrics)
         state.contexts.append(http.context)  # Last, so that an invalid `outbound.ca_file` delays no other.
         handler = HighestSerialHandler(service, network, environment.get_revocations)
-        if workers is not None and network is not None:
+        if workers is not None:
             supervisor = state.supervisor = WorkerSupervisor(
-                cast(ReplicaConfig, config),
+                config,
                 binding.identity,
                 workers.create_service,
                 RequestScheduler(handler, DEFAULT_LIMITS.max_active_requests),
                 handler.list_own_rules() + cast(StateService, service).list_route_rules(),
-                network.get_minimum_serials,
+                network.get_minimum_serials if network else dict,
             )
-            network.hand_over_socket = supervisor.hand_over_peer
+            if network is not None:
+                network.hand_over_socket = supervisor.hand_over_peer
             tasks += await stack.enter_async_context(supervisor.serve_clients(children))
         else:
             server = await stack.enter_async_context(serve_http(config.listen, handler, context))

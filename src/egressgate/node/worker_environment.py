@@ -4,14 +4,14 @@ As with `Environment`, production passes real implementations and the simulator 
 """
 
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
 
 from egressgate.storage.interfaces import Directory, ObjectClient
-from egressgate.transport.interfaces import BulkHandler, PeerIdentity, Request, Response, Worker
+from egressgate.transport.interfaces import BulkHandler, HttpClient, PeerIdentity, Request, Response, Worker
 from egressgate.transport.router import RouteRule
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
 
@@ -41,6 +41,8 @@ class WorkerEnvironment:
     peers: WorkerNetwork
     run_in_worker: Worker
     object_client: ObjectClient | None = None  # As `Environment.object_client`.
+    # With the node's certificate, to the vendor's replicas. Only an ingest node has it.
+    replica_http: HttpClient | None = None
 
     async def call_state(
         self,
@@ -63,7 +65,8 @@ class StateService(Protocol):
 class WorkerService(Protocol):
     """The logic of a worker. The requests for all other paths go to the state process."""
 
-    paths: frozenset[str]
+    @property
+    def paths(self) -> Container[str]: ...
 
     async def run(self) -> None:
         """Run until the worker ends. An exception is fatal to the worker."""

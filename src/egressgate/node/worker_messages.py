@@ -11,7 +11,7 @@ import msgspec
 
 from egressgate.node.worker_environment import WorkerEnvironment, WorkerService
 from egressgate.storage.group_identity import GroupIdentity
-from egressgate.transport.config import ReplicaConfig
+from egressgate.transport.config import NodeConfig
 from egressgate.transport.router import RouteRule
 
 MAX_MESSAGE_BYTES = 2**16
@@ -25,7 +25,7 @@ class WorkerSetup:
 
     version: str
     index: int
-    config: ReplicaConfig
+    config: NodeConfig
     group: GroupIdentity
     create_service: CreateWorkerService
     state_routes: list[RouteRule]

@@ -24,7 +24,7 @@ import msgspec
 import uvloop
 
 from egressgate import __version__
-from egressgate.errors import EgressGateError, InputError, UpgradeNeededError
+from egressgate.errors import EgressGateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.node.directory import LocalDirectory
 from egressgate.node.disk import MAX_CONCURRENT_DIRECTORY_JOBS
 from egressgate.node.logs import configure_logging, log_loop_exception
@@ -38,15 +38,17 @@ from egressgate.node.worker_messages import (
     WorkerReport,
     WorkerSetup,
 )
+from egressgate.transport.config import ReplicaConfig
+from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.http_server import HttpServer, ServerLimits
-from egressgate.transport.interfaces import Request
+from egressgate.transport.interfaces import BulkHandler, Request
 from egressgate.transport.peer_network import WorkerPeerNetwork
 from egressgate.transport.request_relay import WorkerRelayClient
 from egressgate.transport.request_scheduler import BusyPolicy, RequestScheduler, Responder, Submission
 from egressgate.transport.router import Router, RouteRule
 from egressgate.transport.sockets import serve_socket
 from egressgate.transport.timing import WORKER_CHECK_INTERVAL_SECONDS
-from egressgate.transport.tls import ReloadableContext, create_server_context
+from egressgate.transport.tls import ReloadableContext, create_client_context, create_server_context
 
 LIMITS = ServerLimits(max_buffered_bytes=256 << 20, max_unsent_bytes=128 << 20)
 MAX_THREAD_COUNT = 2
@@ -72,6 +74,16 @@ class _ControlSocket:
 
     def write(self, line: str) -> None:
         self.dropped_line_count += not self.send_message(LogLine(line))
+
+
+class _AbsentNetwork:
+    """The `WorkerNetwork` of a node without peers."""
+
+    def set_bulk_handler(self, handler: BulkHandler) -> None:
+        """Do nothing: no call arrives."""
+
+    async def call_bulk(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        raise UnavailableError("this node has no peers")
 
 
 class _PathDispatcher:
@@ -106,14 +118,22 @@ class _WorkerRuntime:
         self._context = ReloadableContext(
             partial(create_server_context, config.tls, require_client_certificate=False)
         )
-        self._network = WorkerPeerNetwork(config, setup.group)
+        self._contexts = [self._context]
+        self._network, replica_http = None, None
+        if isinstance(config, ReplicaConfig):
+            self._network = WorkerPeerNetwork(config, setup.group)
+            self._contexts += [self._network.server_context, self._network.client_context]
+        else:
+            self._contexts.append(ReloadableContext(partial(create_client_context, config.tls)))
+            replica_http = PooledHttpClient(self._contexts[-1], config.tls, ("shard", "model-log"))
         directory_pool = ThreadPool("directory", MAX_CONCURRENT_DIRECTORY_JOBS)
         environment = WorkerEnvironment(
             random.SystemRandom(),
             lambda name: LocalDirectory(config.data_directory / name, directory_pool),
             relay.send_request,
-            self._network,
+            self._network or _AbsentNetwork(),
             ThreadPool("worker", MAX_THREAD_COUNT).run_job,
+            replica_http=replica_http,
         )
         self.service = setup.create_service(environment)
         dispatcher = _PathDispatcher(self.service, relay, setup.state_routes)
@@ -135,17 +155,18 @@ class _WorkerRuntime:
                 self._send_report()
             for descriptor in descriptors:  # None arrives if this process has too many open files.
                 tcp_socket = socket.socket(fileno=descriptor)
-                if instruction.socket_kind is SocketKind.PEER:
+                if instruction.socket_kind is SocketKind.PEER and self._network is not None:
                     self._network.serve_socket(tcp_socket)
                 else:
                     serve_socket(tcp_socket, self.server.create_connection, self._context)
 
     def _apply_settings(self, instruction: Instruction) -> None:
-        self._network.raise_minimum_serials(instruction.minimum_serials)
+        if self._network is not None:
+            self._network.raise_minimum_serials(instruction.minimum_serials)
         if instruction.reload_count != self._reload_count:
             self._reload_count, self._has_reload_failed = instruction.reload_count, False
             try:
-                for context in (self._context, self._network.server_context, self._network.client_context):
+                for context in self._contexts:
                     context.reload_files()
             except InputError as error:
                 self._has_reload_failed = True

@@ -35,7 +35,7 @@ from egressgate.node.worker_messages import (
     WorkerSetup,
 )
 from egressgate.storage.group_identity import GroupIdentity
-from egressgate.transport.config import ReplicaConfig
+from egressgate.transport.config import NodeConfig
 from egressgate.transport.http_server import DRAIN_TIMEOUT_SECONDS
 from egressgate.transport.request_relay import WorkerRelayServer
 from egressgate.transport.request_scheduler import RequestScheduler
@@ -164,7 +164,7 @@ class _WorkerHandle:
 class WorkerSupervisor:
     def __init__(
         self,
-        config: ReplicaConfig,
+        config: NodeConfig,
         group: GroupIdentity,
         create_service: CreateWorkerService,
         scheduler: RequestScheduler,

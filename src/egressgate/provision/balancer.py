@@ -9,15 +9,17 @@ import re
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from egressgate.api.ingest import INGEST_NODE_ROLE
 from egressgate.api.shard import DELIVER
+from egressgate.provision.balancer_pool import IDLE_CONNECTION_COUNT, IngestPool
 from egressgate.provision.layout import NodeLayout, format_address
 from egressgate.provision.organisation import Organisation
-from egressgate.storage.files import read_optional_file, write_file
+from egressgate.storage.files import create_directory, read_optional_file, write_file
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
 BALANCER_NAME = "balancer"  # Of its directory, and of its certificate's role.
-RELOAD_STEP = "Copy balancer/{upstreams,locations,backends}.conf to each load balancer, and reload it."
+RELOAD_STEP = "Copy balancer/ to each load balancer, and reload it."
 
 _NGINX_TEMPLATE = """\
 # Run with: nginx -p DIRECTORY -c nginx.conf -e stderr
@@ -119,18 +121,19 @@ backend not-found
     http-request return status 404
 """
 _GENERATED_HEADER = "# egressgate rewrites this file. Put edits in nginx.conf or haproxy.cfg.\n"
-_IDLE_CONNECTION_COUNT = 256  # To each node, from each worker process.
 _RESOLVER_FILE = Path("/etc/resolv.conf")
 
 
 def write_balancer(vendor: Organisation, public_url: str) -> Path:
-    """Route each node's path to its address, and return the directory."""
+    """Route each node's path to its address, and return the directory.
+
+    The subdirectory `ingest-N` is for a balancer on the machine of that ingest node.
+    """
     directory, url = vendor.directory / BALANCER_NAME, urlsplit(public_url)
     if not vendor.get_tls_config(BALANCER_NAME).ca_file.exists():  # It is the last of the three files.
         identity = PeerIdentity(BALANCER_NAME, BALANCER_NAME)
         vendor.issue_certificate(BALANCER_NAME, identity, [str(url.hostname)])
-    if not (key_link := directory / "tls/certificate.pem.key").is_symlink() and not key_link.exists():
-        key_link.symlink_to("key.pem")  # HAProxy reads only this name.
+    _ensure_link(directory / "tls/certificate.pem.key", "key.pem")  # HAProxy reads only this name.
     for name, template in (("nginx.conf", _NGINX_TEMPLATE), ("haproxy.cfg", _HAPROXY_TEMPLATE)):
         text = template.format(
             port=url.port or 443,
@@ -142,22 +145,48 @@ def write_balancer(vendor: Organisation, public_url: str) -> Path:
         )
         if not (directory / name).exists():
             write_file(directory / name, text.encode())
-    has_nginx_resolver = bool(re.search(rb"(?m)^\s*resolver\s", (directory / "nginx.conf").read_bytes()))
-    has_haproxy_resolver = bool(
-        re.search(rb"(?m)^\s*resolvers\s+dns\s", (directory / "haproxy.cfg").read_bytes())
-    )
-    for name, format_node, has_resolver in (
-        ("upstreams.conf", _format_upstream, has_nginx_resolver),
-        ("locations.conf", _format_location, has_nginx_resolver),
-        ("backends.conf", _format_backend, has_haproxy_resolver),
-    ):
-        # A name without a dot, such as localhost, needs /etc/hosts or a search domain.
-        lines = (
-            format_node(node, has_resolver and _has_host_name(node) and "." in node.address.host)
-            for node in vendor.layout.list_nodes()
-        )
-        write_file(directory / name, "".join([_GENERATED_HEADER, *lines]).encode())
+    nodes = vendor.layout.list_nodes()
+    routed_nodes = [node for node in nodes if node.public_url]
+    ingest_nodes = [node for node in nodes if node.role == INGEST_NODE_ROLE]
+    _write_routes(directory, routed_nodes, IngestPool(url, ingest_nodes))
+    for node in ingest_nodes:
+        create_directory(node_directory := directory / node.name)
+        for name in ("nginx.conf", "haproxy.cfg", "tls"):
+            _ensure_link(node_directory / name, f"../{name}")
+        _write_routes(node_directory, routed_nodes, IngestPool(url, ingest_nodes, node))
     return directory
+
+
+def _ensure_link(path: Path, target: str) -> None:
+    if not path.is_symlink() and not path.exists():
+        path.symlink_to(target)
+
+
+def _write_routes(directory: Path, nodes: list[NodeLayout], pool: IngestPool) -> None:
+    nginx_text, haproxy_text = (
+        (directory / name).read_text(errors="replace") for name in ("nginx.conf", "haproxy.cfg")
+    )
+    has_nginx_resolver = bool(re.search(r"(?m)^\s*resolver\s", nginx_text))
+    has_haproxy_resolver = bool(re.search(r"(?m)^\s*resolvers\s+dns\s", haproxy_text))
+    options = {
+        node.name: " init-addr libc,none" * _has_host_name(node)
+        + " resolvers dns resolve-prefer ipv4" * (has_haproxy_resolver and _has_dns_name(node))
+        for node in (*nodes, *pool.nodes)
+    }
+    files = {
+        "upstreams.conf": [pool.format_upstream(nginx_text)],
+        "locations.conf": [pool.format_location()],
+        "backends.conf": [pool.format_check_backend(options)],
+    }
+    for node in nodes:
+        uses_resolver = has_nginx_resolver and _has_dns_name(node)
+        files["upstreams.conf"].append(_format_upstream(node, uses_resolver))
+        files["locations.conf"].append(_format_location(node, uses_resolver))
+        files["backends.conf"].append(
+            _format_backend(node, options[node.name], pool.format_backend_rules(node, options))
+        )
+    for name, lines in files.items():
+        write_file(directory / name, "".join([_GENERATED_HEADER, *lines]).encode())
 
 
 def _list_name_servers() -> list[str]:
@@ -172,7 +201,7 @@ def _format_upstream(node: NodeLayout, uses_resolver: bool) -> str:
     if uses_resolver:
         return ""
     address = node.address.format_socket(0)
-    return f"upstream {node.name} {{ server {address}; keepalive {_IDLE_CONNECTION_COUNT}; }}\n"
+    return f"upstream {node.name} {{ server {address}; keepalive {IDLE_CONNECTION_COUNT}; }}\n"
 
 
 def _format_location(node: NodeLayout, uses_resolver: bool) -> str:
@@ -186,12 +215,14 @@ def _format_location(node: NodeLayout, uses_resolver: bool) -> str:
     return f"location {prefix}/ {{ {route}; proxy_ssl_name {_get_certificate_name(node)}; }}\n"
 
 
-def _format_backend(node: NodeLayout, uses_resolver: bool) -> str:
+def _format_backend(node: NodeLayout, options: str, pool_rules: str) -> str:
     server = f"server node {node.address.format_socket(0)} verifyhost {_get_certificate_name(node)}"
-    options = (
-        " init-addr libc,none" * _has_host_name(node) + " resolvers dns resolve-prefer ipv4" * uses_resolver
-    )
-    return f"backend {node.name}\n    {server}{options}\n"
+    return f"backend {node.name}\n    {server}{options}{' weight 0' if pool_rules else ''}\n{pool_rules}"
+
+
+def _has_dns_name(node: NodeLayout) -> bool:
+    """A name without a dot, such as localhost, needs /etc/hosts or a search domain."""
+    return _has_host_name(node) and "." in node.address.host
 
 
 def _get_certificate_name(node: NodeLayout) -> str:

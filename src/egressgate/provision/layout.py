@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from egressgate.api.ingest import MAX_INGEST_NODE_COUNT
 from egressgate.errors import InputError
 from egressgate.ledger.roster import MAX_WITNESS_COUNT
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
@@ -28,7 +29,7 @@ _PUBLIC_URL_PATTERN = re.compile(
 )
 _MAX_PUBLIC_URL_LENGTH = 180  # Leaves room for a node's name in a roster's `Url`.
 
-NodeRole = Literal["gate", "witness", "shard", "model-log", "accumulator"]
+NodeRole = Literal["gate", "witness", "shard", "model-log", "accumulator", "ingest-node"]
 
 
 def format_address(host: str, port: int) -> str:
@@ -149,10 +150,17 @@ class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
     model_log: tuple[Address, ...]
     settings: NodeSettings = NodeSettings()
     public_url: str | None = None  # Sites reach each node at the path of its name under this URL.
+    ingest: tuple[Address | None, ...] = ()  # None keeps the name of a removed node from being used again.
 
     def __post_init__(self) -> None:
         if self.public_url is not None:
             _check_public_url(self.public_url)
+        elif self.ingest:
+            raise InputError(
+                "ingest nodes need a public URL; adopt one with `vendor write-balancer --public-url URL`"
+            )
+        if len(self.ingest) > MAX_INGEST_NODE_COUNT:
+            raise InputError(f"a vendor can add at most {MAX_INGEST_NODE_COUNT} ingest nodes")
         if not _VENDOR_PATTERN.fullmatch(self.name):
             raise InputError(f"vendor name {self.name!r} must be 1 to 64 characters from a-z, 0-9, . and -")
         if not self.witness_groups or not self.shards:
@@ -181,11 +189,20 @@ class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
         """Return the replicas of the model log."""
         return self._list_members("model-log", MODEL_LOG_NAME, self.model_log)
 
+    def list_ingest_nodes(self) -> list[NodeLayout]:
+        """No site has their URLs. The load balancer sends them requests for the replicas' URLs."""
+        return [
+            NodeLayout(f"ingest-{index}", "ingest-node", f"ingest-{index}", address)
+            for index, address in enumerate(self.ingest)
+            if address is not None
+        ]
+
     def list_nodes(self) -> list[NodeLayout]:
         return [
             *(node for index in range(len(self.witness_groups)) for node in self.list_witnesses(index)),
             *(node for index in range(len(self.shards)) for node in self.list_shard_replicas(index)),
             *self.list_replicas(),
+            *self.list_ingest_nodes(),
         ]
 
     def _list_members(self, role: NodeRole, group: str, addresses: Sequence[Address]) -> list[NodeLayout]:

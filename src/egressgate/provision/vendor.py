@@ -31,9 +31,16 @@ from egressgate.owner.signer import create_key_file, write_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
 from egressgate.provision.balancer import write_balancer
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
+from egressgate.provision.ingest import (
+    create_ingest_node,
+    find_payload_uri,
+    list_payload_uris,
+    write_ingest_routes,
+)
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster, compute_witness_threshold
 from egressgate.shard.config import ShardConfig
+from egressgate.shard.object_client import parse_payload_uri
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
 from egressgate.transport import certificates
@@ -61,10 +68,12 @@ def load_vendor_record(directory: Path) -> VendorRecord:
 
 
 def write_vendor_record(directory: Path, record: VendorRecord) -> None:
-    """Write `record`, and the load balancer's routes for its layout."""
+    """Write `record`, and the routes of the load balancer and of the ingest nodes for its layout."""
     write_json_file(directory / VENDOR_FILE_NAME, record)
     if record.layout.public_url is not None:
-        write_balancer(Organisation(directory, record.layout), record.layout.public_url)
+        vendor = Organisation(directory, record.layout)
+        write_ingest_routes(vendor, record.layout)
+        write_balancer(vendor, record.layout.public_url)
 
 
 def list_enrolled_mirrors(layout: VendorLayout, shards: Sequence[Mirror]) -> list[Mirror]:
@@ -110,11 +119,14 @@ def initialize_vendor(
     *,
     enrolment_token_key: TokenKey | None = None,
     owner_token_key: TokenKey | None = None,
+    payload_uri: str | None = None,
 ) -> OperatorConfig:
     """Create the vendor's authority and keys, a directory for each of its nodes, and `operator.toml`.
 
     A key in a token takes the place of a generated vendor key, or of the model log's owner key.
     """
+    if payload_uri is not None:
+        parse_payload_uri(payload_uri)
     for token_key in filter(None, (enrolment_token_key, owner_token_key)):
         token_key.check_signing()
     vendor = Organisation(directory, layout)
@@ -137,8 +149,11 @@ def initialize_vendor(
             for index in range(len(layout.witness_groups))
         )
         shards = tuple(
-            _create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards))
+            _create_shard(vendor, layout, index, vendor_key, payload_uri)
+            for index in range(len(layout.shards))
         )
+        for node in layout.list_ingest_nodes():
+            create_ingest_node(vendor, layout, node, find_payload_uri(vendor))
         mirror = list_enrolled_mirrors(layout, shards)[0]
         config = OperatorConfig(
             tls=vendor.get_tls_config("operator"),
@@ -146,6 +161,7 @@ def initialize_vendor(
             model_log=_create_model_log(vendor, witness_groups[0], mirror, vendor_key_file, owner_key),
             model_log_urls=tuple(address.url for address in layout.model_log),
             shards=shards,
+            ingest_urls=tuple(node.url for node in layout.list_ingest_nodes()) or None,
             other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group)
             or None,
             registry_directory=directory / "registry",
@@ -187,7 +203,13 @@ def add_shard(
                 f"{config_file} lists {name}, which {VENDOR_FILE_NAME} lacks; restore a newer copy"
             )
         vendor = Organisation(directory, layout, config.tls.ca_file)
-        mirror = _create_shard(vendor, layout, len(shards) - 1, config.vendor_keys[0])
+        mirror = _create_shard(
+            vendor,
+            layout,
+            len(shards) - 1,
+            config.vendor_keys[0],
+            next(iter(list_payload_uris(vendor)), None),
+        )
         write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
         update_witnesses(vendor, mirror.shard)
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
@@ -371,7 +393,9 @@ def create_witness_group(
     return tuple(vendor.create_witness(node, is_mandatory=False) for node in nodes)
 
 
-def _create_shard(vendor: Organisation, layout: VendorLayout, shard_index: int, vendor_key: str) -> Mirror:
+def _create_shard(
+    vendor: Organisation, layout: VendorLayout, shard_index: int, vendor_key: str, payload_uri: str | None
+) -> Mirror:
     nodes = layout.list_shard_replicas(shard_index)
     shard = str(nodes[0].group)
     # An interrupted attempt keeps its key and its finished directories. Those of another shard are refused.
@@ -393,7 +417,9 @@ def _create_shard(vendor: Organisation, layout: VendorLayout, shard_index: int, 
         write_key_file(key_file, key)
         vendor.issue_node_certificate(node)
         fields = vendor.build_node_fields(node, nodes)
-        config = ShardConfig(shard=shard, key_file=key_file, vendor_key=vendor_key, **fields)
+        config = ShardConfig(
+            shard=shard, key_file=key_file, vendor_key=vendor_key, payload_uri=payload_uri, **fields
+        )
         write_config(vendor.get_config_file(node), config)
     return Mirror(shard, key.verifier.encode(), tuple(node.address.url for node in nodes))
 

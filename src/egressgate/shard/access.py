@@ -1,4 +1,4 @@
-"""Refuses revoked operator certificates.
+"""Refuses the revoked certificates of operators and ingest nodes.
 
 Every shard stores the model log's roster chain, which records them, under one fixed key. Each request reads
 that key from a majority, so a replica that has missed a revocation cannot serve its certificate.
@@ -7,6 +7,7 @@ that key from a majority, so a replica that has missed a revocation cannot serve
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ADD_VENDOR_ROSTER, ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.authorization.ingest_nodes import IngestNodeAccess
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.revocation import check_client_serial
@@ -20,12 +21,14 @@ from egressgate.transport.router import Router
 class ShardAccess:
     def __init__(self, replica: ShardReplica) -> None:
         self._replica = replica
+        self._ingest_nodes = IngestNodeAccess(replica.environment)
 
     def add_routes(self, router: Router) -> None:
         router.add_endpoint(ADD_VENDOR_ROSTER, self._add_rosters, OPERATOR_ROLES)
+        self._ingest_nodes.add_routes(router)
 
     async def check_request(self, request: Request) -> None:
-        if (peer := request.peer) is not None and peer.role in OPERATOR_ROLES:
+        if (peer := self._ingest_nodes.identify_client(request)) is not None and peer.role in OPERATOR_ROLES:
             chain = (await self._replica.confirm_state(VENDOR_CHAIN_KEY)).chain
             file_serial = self._replica.environment.get_revocations().minimum_operator_serial
             check_client_serial(chain.notes if chain else (), peer.role, peer.serial, file_serial)

@@ -1,6 +1,6 @@
 """The logic of an ingest worker, which moves and hashes chunks so that the state process need not.
 
-It serves gates' uploads, its peers' workers and the operator's reads. It has no durable state and no key.
+It serves gates' uploads, its peers' workers and all reads of chunks. It has no durable state and no key.
 """
 
 import asyncio
@@ -10,11 +10,10 @@ import functools
 from collections.abc import Mapping
 
 import msgspec
-from msgspec.structs import replace
 
 from egressgate.api.log import Empty
-from egressgate.api.shard import DELIVER_CHUNKS
-from egressgate.api.vendor import OPERATOR_ROLES, READ_SITE_CHUNKS, SiteChunks, SiteChunksRequest
+from egressgate.api.shard import DELIVER_CHUNKS, READ_MIRROR_CHUNKS
+from egressgate.api.vendor import READ_SITE_CHUNKS
 from egressgate.errors import EgressGateError, FormatError, UnavailableError
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
 from egressgate.node.worker_environment import WorkerEnvironment
@@ -30,10 +29,10 @@ from egressgate.shard.worker_ranges import (
     read_verified_range,
     write_range,
 )
+from egressgate.shard.worker_reads import ReadHandler
 from egressgate.shard.worker_uploads import UploadHandler
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import Call, Endpoint, Reply
 
 
 class IngestSettings(msgspec.Struct, frozen=True):
@@ -58,7 +57,7 @@ _BULK_DECODER = msgspec.msgpack.Decoder(WorkerRequest)
 class IngestWorker:
     """Implements `WorkerService`."""
 
-    paths = frozenset([DELIVER_CHUNKS.path, READ_SITE_CHUNKS.path])
+    paths = frozenset([DELIVER_CHUNKS.path, READ_MIRROR_CHUNKS.path, READ_SITE_CHUNKS.path])
 
     def __init__(self, settings: IngestSettings, environment: WorkerEnvironment) -> None:
         if settings.payload_uri is not None:
@@ -77,7 +76,8 @@ class IngestWorker:
         self._router.add_raw(
             "POST", DELIVER_CHUNKS.path, self._uploads.serve_upload, None, DELIVER_CHUNKS.max_request_bytes
         )
-        self._router.add_endpoint(READ_SITE_CHUNKS, self._serve_read, OPERATOR_ROLES)
+        self._reads = ReadHandler(environment, self._store, calls.RECOVER_CHUNKS)
+        self._reads.add_routes(self._router)
         environment.peers.set_bulk_handler(self._handle_bulk_call)
 
     async def run(self) -> None:
@@ -100,6 +100,7 @@ class IngestWorker:
         return {
             "shard_uploaded_bytes_total": self._uploads.uploaded_bytes,
             "shard_forwarded_bytes_total": self._forwarder.forwarded_bytes,
+            "shard_served_bytes_total": self._reads.count_served_bytes(),
             "shard_copied_bytes_total": self._copied_bytes,
         }
 
@@ -136,18 +137,6 @@ class IngestWorker:
             if acceptance.is_accepted:
                 return
         raise UnavailableError(GRANT_ENDED_DETAIL)
-
-    async def _serve_read(self, message: SiteChunksRequest, request: Request) -> SiteChunks:
-        async def call_as_client(endpoint: Endpoint[SiteChunksRequest, Reply]) -> Reply:
-            call = Call(endpoint, message, None)
-            relayed = replace(call.request, peer=request.peer, send_heartbeat=request.send_heartbeat)
-            return call.decode_reply(await self._environment.send_to_state(relayed))
-
-        if (grant := (await call_as_client(calls.AUTHORIZE_READ)).grant) is None:
-            return SiteChunks(data=b"")
-        if data := await read_verified_range(self._store, grant, range(message.start, message.end)):
-            return SiteChunks(data=data)
-        return await call_as_client(calls.RECOVER_CHUNKS)
 
     async def _run_copy_job(self, job: calls.CopyJob) -> None:
         request = msgspec.msgpack.encode(

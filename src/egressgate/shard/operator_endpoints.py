@@ -42,7 +42,7 @@ from egressgate.shard.snapshot import (
     Snapshot,
 )
 from egressgate.shard.store import MAX_CONFLICT_COUNT
-from egressgate.shard.worker_calls import AUTHORIZE_READ, RECOVER_CHUNKS, ReadDecision
+from egressgate.shard.worker_calls import AUTHORIZE_READ, READER_ROLES, RECOVER_CHUNKS, ReadDecision
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
@@ -63,8 +63,8 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_SITE_LOGS, self._read_site_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_MIRRORED_LOGS, self._read_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
-        router.add_endpoint(AUTHORIZE_READ, self._authorize_read, vendor.OPERATOR_ROLES)
-        router.add_endpoint(RECOVER_CHUNKS, self._recover_chunks, vendor.OPERATOR_ROLES)
+        router.add_endpoint(AUTHORIZE_READ, self._authorize_read, READER_ROLES)
+        router.add_endpoint(RECOVER_CHUNKS, self._recover_chunks, READER_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)

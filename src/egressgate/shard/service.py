@@ -7,6 +7,7 @@ import msgspec
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.api.restores import READ_RESTORE_TIME, RestoreTime
+from egressgate.api.shard import READ_MIRROR_CHUNKS
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.api.witness import READ_CLOSURE, Closure, LogQuery
 from egressgate.errors import EgressGateError, FormatError
@@ -115,7 +116,9 @@ class ShardService:
         return await self._worker.serve_member(request)
 
     def _select_handler(self, request: Request) -> IngestWorker | Router:
-        return self._worker if request.path in self._worker.paths else self._router
+        """Every request for `READ_MIRROR_CHUNKS` that arrives here is one that a worker could not answer."""
+        is_for_worker = request.path in self._worker.paths and request.path != READ_MIRROR_CHUNKS.path
+        return self._worker if is_for_worker else self._router
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._select_handler(request).get_max_request_bytes(request)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from egressgate.api.ingest import WORKER_ROLES
 from egressgate.api.log import Empty
 from egressgate.api.shard import DELIVER_CHUNKS, ChunkDelivery, ChunkDeliveryReply, MirrorHead
 from egressgate.errors import AuthorizationError, EgressGateError, NotFoundError, UnavailableError
@@ -45,9 +46,9 @@ class UploadEndpoints:
 
     def add_routes(self, router: Router) -> None:
         jobs, roles = self._replica.file_copier.jobs, (WORKER_ROLE,)
-        router.add_endpoint(calls.AUTHORIZE_UPLOAD, self._authorize_upload, roles)
-        router.add_endpoint(calls.ACCEPT_UPLOAD, self._accept_upload, roles)
-        router.add_endpoint(calls.REFUSE_UPLOAD, self._refuse_upload, roles)
+        router.add_endpoint(calls.AUTHORIZE_UPLOAD, self._authorize_upload, WORKER_ROLES)
+        router.add_endpoint(calls.ACCEPT_UPLOAD, self._accept_upload, WORKER_ROLES)
+        router.add_endpoint(calls.REFUSE_UPLOAD, self._refuse_upload, WORKER_ROLES)
         router.add_endpoint(calls.REPORT_FORWARDS, self._record_forwards, roles)
         router.add_endpoint(calls.AUTHORIZE_FORWARD, self._authorize_forward, roles)
         router.add_endpoint(calls.ACCEPT_FORWARD, self._accept_forward, roles)

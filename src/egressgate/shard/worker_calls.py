@@ -1,14 +1,17 @@
 """The calls from an ingest worker to its state process. Only `RECOVER_CHUNKS` carries bytes of a payload.
 
-Both are of one release, so these messages have no version.
+An ingest node makes those for uploads and reads too. It may be of another release, so a message that
+changes needs a new path.
 """
 
 from typing import Annotated
 
 import msgspec
 
+from egressgate.api.ingest import INGEST_NODE_ROLE
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty
-from egressgate.api.vendor import SiteChunks, SiteChunksRequest
+from egressgate.api.vendor import OPERATOR_ROLES, SiteChunks, SiteChunksRequest
+from egressgate.authorization.read_calls import MAX_SIGNED_READ_BYTES, SignedRead, SignedReadDecision
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.object_keys import ObjectPart
 from egressgate.shard.payload_stores import Position, ReadGrant, WriteGrant
@@ -17,6 +20,7 @@ from egressgate.transport.rpc import Endpoint
 
 # A roster chain, the digests of the largest file, and a worker's pending forwards.
 _MAX_CALL_BYTES = MAX_ROSTER_CHAIN_BYTES + 2**20
+READER_ROLES = (*OPERATOR_ROLES, INGEST_NODE_ROLE)  # An ingest node reads for the operator.
 
 
 class _WorkerMessage(msgspec.Struct, frozen=True, array_like=True):
@@ -120,10 +124,14 @@ REPORT_FORWARDS = Endpoint("/worker/report-forwards", ForwardReport, Empty, _MAX
 # The same steps for a range that another replica has forwarded.
 AUTHORIZE_FORWARD = Endpoint("/worker/authorize-forward", ForwardedFile, ForwardDecision, _MAX_CALL_BYTES)
 ACCEPT_FORWARD = Endpoint("/worker/accept-forward", WrittenRange, RangeAcceptance, _MAX_CALL_BYTES)
-# An operator's read. The worker passes on that client's identity, so these two need the role operator.
+# An operator's read. The worker passes on that client's identity, so these two need `READER_ROLES`.
 AUTHORIZE_READ = Endpoint("/worker/authorize-read", SiteChunksRequest, ReadDecision)
 # For a worker that cannot read the chunks. The state process repairs the file from its peers.
 RECOVER_CHUNKS = Endpoint("/worker/recover-chunks", SiteChunksRequest, SiteChunks)
+# A site's `READ_MIRROR_CHUNKS`.
+AUTHORIZE_SITE_READ = Endpoint(
+    "/worker/authorize-site-read", SignedRead, SignedReadDecision[ReadGrant], MAX_SIGNED_READ_BYTES
+)
 # The first call waits until there is a job.
 TAKE_COPY_JOB = Endpoint("/worker/take-copy-job", Empty, CopyJobReply)
 FINISH_COPY_JOB = Endpoint("/worker/finish-copy-job", CopyJobResult, Empty, _MAX_CALL_BYTES)

@@ -1,4 +1,4 @@
-"""The default number of a shard replica's ingest workers."""
+"""The default number of the ingest workers of a shard replica or an ingest node."""
 
 import contextlib
 import ipaddress
@@ -7,6 +7,7 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.shard.config import ShardConfig
+from egressgate.shard.ingest_config import IngestConfig
 from egressgate.transport.config import load_config, parse_address
 
 MAX_DEFAULT_WORKER_COUNT = 8
@@ -22,9 +23,22 @@ def choose_worker_count(config: ShardConfig, config_path: Path) -> int:
     for path in config_path.absolute().parent.parent.glob(f"*/{config_path.name}"):
         with contextlib.suppress(InputError):  # Such as another kind of node.
             addresses.update(load_config(path, ShardConfig).peer_addresses)
-    replica_count = sum(_get_host(address) == host for address in addresses)
+    return _divide_cores(host, addresses)
+
+
+def choose_ingest_worker_count(config: IngestConfig, config_path: Path) -> int:
+    """Divide the cores among the ingest nodes on this host, which adjacent nodes show."""
+    addresses = {config.listen}
+    for path in config_path.absolute().parent.parent.glob(f"*/{config_path.name}"):
+        with contextlib.suppress(InputError):
+            addresses.add(load_config(path, IngestConfig).listen)
+    return _divide_cores(_get_host(config.listen), addresses)
+
+
+def _divide_cores(host: str, addresses: set[str]) -> int:
+    node_count = sum(_get_host(address) == host for address in addresses)
     core_count = _count_cores() // (2 if host == "localhost" else 1)  # The sites then run here too.
-    return min(max(core_count // (CORES_PER_WORKER * replica_count), 1), MAX_DEFAULT_WORKER_COUNT)
+    return min(max(core_count // (CORES_PER_WORKER * node_count), 1), MAX_DEFAULT_WORKER_COUNT)
 
 
 def _get_host(address: str) -> str:

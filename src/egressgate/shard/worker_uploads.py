@@ -46,8 +46,16 @@ class _UndecodedDelivery(msgspec.Struct, kw_only=True, forbid_unknown_fields=Tru
 
 class UploadHandler:
     def __init__(
-        self, shard: str, environment: WorkerEnvironment, store: RangeStore, forwarder: ChunkForwarder
+        self,
+        shard: str,
+        environment: WorkerEnvironment,
+        store: RangeStore,
+        forwarder: ChunkForwarder,
+        *,
+        has_disk: bool = True,
     ) -> None:
+        """Without `has_disk`, a request for a replica's disk is passed on to that replica."""
+        self._has_disk = has_disk
         self.uploaded_bytes = 0
         self._shard = shard
         self._environment = environment
@@ -94,6 +102,9 @@ class UploadHandler:
         if (grant := decision.grant) is None:
             self._grants.discard_grant(grant_name)
             return decision.response
+        if grant.objects is None and not self._has_disk:
+            self._grants.discard_grant(grant_name)
+            return await self._environment.send_to_state(request)
         # 2. The chunks are those of the entry. No other replica hashes them.
         try:
             await verify_in_steps(grant.file, start, data)

@@ -41,6 +41,7 @@ ROLES = (
     "witness",
     "operator",
     "balancer",
+    "ingest-node",
 )
 
 AUTHORITY_CERTIFICATE_FILE_NAME = "ca.pem"

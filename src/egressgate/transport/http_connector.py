@@ -119,7 +119,11 @@ class Handshake:
 
     async def _open_connection(self) -> ClientConnection:
         async with self._timeout:
-            addresses = await self._connector.resolver.resolve_host(self._next_hop.host, self._next_hop.port)
+            # A path shows a public URL, and a group's paths end in consecutive digits. So a client that
+            # leaves a slow replica also leaves its load balancer.
+            hop = self._next_hop
+            rotation = sum(hop.path_prefix.encode()) if hop.path_prefix else None
+            addresses = await self._connector.resolver.resolve_host(hop.host, hop.port, rotation=rotation)
             addresses.sort(key=self._avoided_addresses.__contains__)
             self._detector = detector = LossDetector(await self._connect_socket(addresses))
             self._on_connect()

@@ -2,8 +2,11 @@
 
 import _thread
 import asyncio
+import collections
 import contextlib
+import hashlib
 import itertools
+import os
 import socket
 from typing import Any
 
@@ -17,14 +20,24 @@ class Resolver:
     """Runs at most one lookup of each host at a time, which no caller's timeout cancels."""
 
     def __init__(self) -> None:
+        self._salt = os.urandom(16)
         self._lookups: dict[tuple[str, int], _Lookup] = {}
         self._last_addresses: dict[tuple[str, int], list[SocketAddress]] = {}
         self._failed_addresses: dict[tuple[str, int], list[SocketAddress]] = {}  # The latest failure last.
 
     async def resolve_host(
-        self, host: str, port: int, wait_seconds: float = CONNECTION_ATTEMPT_DELAY_SECONDS
+        self,
+        host: str,
+        port: int,
+        wait_seconds: float = CONNECTION_ATTEMPT_DELAY_SECONDS,
+        *,
+        rotation: int | None = None,
     ) -> list[SocketAddress]:
-        """Return the addresses of `host`, or its last ones if the lookup fails or exceeds `wait_seconds`."""
+        """Return the addresses of `host`, or its last ones if the lookup fails or exceeds `wait_seconds`.
+
+        With a `rotation`, the order is this resolver's own, because the system sorts them alike for a whole
+        fleet (RFC 6724). Consecutive values start at different addresses.
+        """
         with contextlib.suppress(OSError):
             return look_up_host(host, port, socket.AI_NUMERICHOST)
         key = host, port
@@ -34,6 +47,8 @@ class Resolver:
         if key not in self._last_addresses:
             raise OSError(f"the name lookup (DNS) of {host} failed: {lookup.result()}")
         addresses, failed_addresses = self._last_addresses[key], self._failed_addresses.get(key, [])
+        if rotation is not None:
+            addresses = self._rotate_addresses(addresses, rotation)
         return [each for each in addresses if each not in failed_addresses] + [
             each for each in failed_addresses if each in addresses
         ]
@@ -44,6 +59,17 @@ class Resolver:
         addresses, failures = self._last_addresses.get(key, []), self._failed_addresses.get(key, [])
         earlier_failures = [each for each in failures if each != address and each in addresses]
         self._failed_addresses[key] = [*earlier_failures, address]
+
+    def _rotate_addresses(self, addresses: list[SocketAddress], rotation: int) -> list[SocketAddress]:
+        """Each position keeps its family."""
+        queues = collections.defaultdict[int, collections.deque[SocketAddress]](collections.deque)
+        for address in sorted(
+            addresses, key=lambda each: hashlib.sha256(self._salt + repr(each).encode()).digest()
+        ):
+            queues[address[0]].append(address)
+        for queue in queues.values():
+            queue.rotate(rotation)
+        return [queues[family].popleft() for family, _ in addresses]
 
     def _start_lookup(self, key: tuple[str, int]) -> _Lookup:
         loop = asyncio.get_running_loop()
@@ -76,7 +102,9 @@ class PinnedResolver(Resolver):
         super().__init__()
         self._address = address
 
-    async def resolve_host(self, host: str, port: int, wait_seconds: float = 0) -> list[SocketAddress]:
+    async def resolve_host(
+        self, host: str, port: int, wait_seconds: float = 0, *, rotation: int | None = None
+    ) -> list[SocketAddress]:
         return [self._address]
 
 

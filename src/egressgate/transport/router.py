@@ -120,6 +120,10 @@ class Router:
 
         self._add_endpoint_route(endpoint, handle, None, is_signed=True)
 
+    def add_signed_relay(self, endpoint: Endpoint[Any, Any], handler: Handler) -> None:
+        """Add an endpoint for signed requests that `handler` has another process verify."""
+        self._add_endpoint_route(endpoint, handler, None, is_signed=True)
+
     def add_raw(
         self,
         method: str,

@@ -75,9 +75,14 @@ async def verify_request(
     return signer, digest
 
 
-def sign_reply(response: Response, request_digest: bytes, reply_key: SigningKey) -> Response:
-    """Return `response` with a signature that binds its status and body to the request."""
-    signature = _encode_signature(reply_key, _create_reply_message(response, request_digest))
+def sign_reply(
+    response: Response, request_digest: bytes, reply_key: SigningKey, body_sha256: bytes = b""
+) -> Response:
+    """Return `response` with a signature that binds its status and body to the request.
+
+    `body_sha256` stands for a body that another process holds.
+    """
+    signature = _encode_signature(reply_key, _create_reply_message(response, request_digest, body_sha256))
     return Response(response.status, response.body, {**response.headers, SIGNATURE_HEADER: signature})
 
 
@@ -121,10 +126,9 @@ def _hash_request(
     return hashlib.sha256(b"".join(parts) + (body_sha256 or hashlib.sha256(body).digest())).digest()
 
 
-def _create_reply_message(response: Response, request_digest: bytes) -> bytes:
-    return (
-        _REPLY_DOMAIN + request_digest + response.status.to_bytes(2) + hashlib.sha256(response.body).digest()
-    )
+def _create_reply_message(response: Response, request_digest: bytes, body_sha256: bytes = b"") -> bytes:
+    body_sha256 = body_sha256 or hashlib.sha256(response.body).digest()
+    return _REPLY_DOMAIN + request_digest + response.status.to_bytes(2) + body_sha256
 
 
 def _encode_signature(key: SigningKey, message: bytes) -> str:

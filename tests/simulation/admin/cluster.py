@@ -13,7 +13,8 @@ from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.gate import server as gate_server
 from egressgate.ledger.commands import ActivateFormat, SetBudget
 from egressgate.modellog import server as model_log_server
-from egressgate.node.revocations import REVOCATIONS_FILE_NAME, RevocationsReader
+from egressgate.node.file_follower import FileFollower
+from egressgate.node.revocations import REVOCATIONS_FILE_NAME, load_revocations
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.provision.layout import Address, NodeLayout, NodeSettings, SiteLayout, VendorLayout
@@ -169,11 +170,11 @@ class Cluster:
             self._world.network.server_identities[node.address.format_socket(0)] = identity
             check = functools.partial(check_connection, self._world.network)
             create_service = _load_service_factory(node.role, parent / node.directory_name / "node.toml")
-            reader = RevocationsReader(parent / node.directory_name / "tls" / REVOCATIONS_FILE_NAME)
+            reader = FileFollower(
+                parent / node.directory_name / "tls" / REVOCATIONS_FILE_NAME, load_revocations
+            )
             return create_service(
-                dataclasses.replace(
-                    environment, check_connection=check, get_revocations=reader.get_revocations
-                ),
+                dataclasses.replace(environment, check_connection=check, get_revocations=reader.get_content),
                 peers,
             )
 
