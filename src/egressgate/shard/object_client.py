@@ -2,14 +2,16 @@
 
 import asyncio
 import atexit
+import contextlib
 import re
 import time
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from egressgate.errors import InputError
 from egressgate.shard.timing import (
+    MIN_STORE_HEDGE_SECONDS,
     STORE_EXIT_POLL_SECONDS,
     STORE_RETRY_SECONDS,
     STORE_TIMEOUT_SECONDS,
@@ -22,6 +24,8 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _MAX_EXIT_POLL_COUNT = 5000
+_HEDGE_LATENCY_FACTOR = 4
+_MAX_HEDGE_COUNT = 4  # Of all requests together, so that hedges add little to an overloaded store.
 # A store's error can quote a key ID or a token from the environment, so a message has only these excerpts.
 _EXCERPT_PATTERN = re.compile(
     r"status code: (\d{3}[A-Za-z ]*)|<Code>(\w{1,64})</Code>"
@@ -50,39 +54,48 @@ class BucketClient:
         self._url = url._replace(options=(("retry_limit_seconds", str(STORE_RETRY_SECONDS)), *url.options))
         self._prefix = f"{path}/{shard}/".partition("/")[2]
         self._client: Client | None = None
+        self._latency_seconds = 0.0  # A moving average.
+        self._hedge_count = 0  # In flight.
 
     async def put_object(self, key: str, data: bytes | memoryview) -> None:
-        await self._run_call(lambda client: client.put_async(self._prefix + key, data, use_multipart=False))
+        client, path = self._open_client(), self._prefix + key
+        async with self._bound_request():
+            await self._hedge_request(
+                lambda: self._track_call(client.put_async(path, data, use_multipart=False))
+            )
 
     async def read_object(self, key: str, offsets: slice | None = None) -> memoryview | None:
-        key = self._prefix + key
-        try:
-            if offsets is None:
-                reply = await self._run_call(lambda client: client.get_async(key), may_be_absent=True)
-                return memoryview(await self._run_call(lambda _: reply.bytes_async()))
-            data = await self._run_call(
-                lambda client: client.get_range_async(key, start=offsets.start, end=offsets.stop),
-                may_be_absent=True,
-            )
-            return memoryview(data)
-        except FileNotFoundError:
-            return None
+        client, path = self._open_client(), self._prefix + key
+
+        async def read_once() -> memoryview | None:
+            try:
+                if offsets is None:
+                    reply = await self._track_call(client.get_async(path))
+                    return memoryview(await self._track_call(reply.bytes_async()))
+                start, end = offsets.start, offsets.stop
+                return memoryview(await self._track_call(client.get_range_async(path, start=start, end=end)))
+            except FileNotFoundError:
+                return None
+
+        async with self._bound_request():
+            return await self._hedge_request(read_once)
 
     async def list_keys(self, directory: str) -> list[str]:
         keys: list[str] = []
         pages = self._open_client().list(self._prefix + directory, chunk_size=1000)
         while True:
-            try:
-                page = await self._run_call(lambda _: anext(pages))
-            except StopAsyncIteration:
-                return keys
+            async with self._bound_request():
+                try:
+                    page = await self._track_call(anext(pages))
+                except StopAsyncIteration:
+                    return keys
             keys += (item["path"].removeprefix(self._prefix) for item in page)
 
     async def delete_object(self, key: str) -> None:
-        try:
-            await self._run_call(lambda client: client.delete_async(self._prefix + key), may_be_absent=True)
-        except FileNotFoundError:
-            return
+        client = self._open_client()
+        async with self._bound_request():
+            with contextlib.suppress(FileNotFoundError):
+                await self._track_call(client.delete_async(self._prefix + key))
 
     def _open_client(self) -> "Client":
         from egressgate.transport.store_urls import build_clients, start_client_threads
@@ -101,26 +114,47 @@ class BucketClient:
             atexit.register(self._wait_for_calls)
         return self._client
 
-    async def _run_call(
-        self, start_call: Callable[["Client"], Awaitable[Result]], *, may_be_absent: bool = False
-    ) -> Result:
-        client = self._open_client()
+    @contextlib.asynccontextmanager
+    async def _bound_request(self) -> AsyncIterator[None]:
         try:
             async with asyncio.timeout(STORE_TIMEOUT_SECONDS):
-                self._calls.add(call := asyncio.ensure_future(start_call(client)))
-                try:
-                    return await call
-                finally:
-                    del call  # A traceback would keep it in `_calls`.
-        except StopAsyncIteration:
-            raise
+                yield
         except TimeoutError:
             detail = f"{self.description} has not answered within {STORE_TIMEOUT_SECONDS:g} s"
             raise ObjectStoreError(detail) from None
         except Exception as error:
-            if may_be_absent and isinstance(error, FileNotFoundError):
-                raise
             raise self._convert_error(error) from None
+
+    async def _hedge_request(self, start_attempt: Callable[[], Awaitable[Result]]) -> Result:
+        """The first attempt to end decides. A store's dead machine closes none of its connections."""
+        loop, attempts = asyncio.get_running_loop(), [asyncio.ensure_future(start_attempt())]
+        start_time = loop.time()
+        try:
+            while True:
+                delay_seconds = max(MIN_STORE_HEDGE_SECONDS, _HEDGE_LATENCY_FACTOR * self._latency_seconds)
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=delay_seconds, return_when="FIRST_COMPLETED"
+                )
+                if finished:
+                    break
+                if self._hedge_count < _MAX_HEDGE_COUNT:
+                    self._hedge_count += 1
+                    attempts.append(asyncio.ensure_future(start_attempt()))
+            result = (attempt := finished.pop()).result()
+            if attempt is attempts[0]:
+                self._latency_seconds += (loop.time() - start_time - self._latency_seconds) / 8
+            return result
+        finally:
+            self._hedge_count -= len(attempts) - 1
+            for attempt in attempts:
+                _ = attempt.cancel() or attempt.cancelled() or attempt.exception()
+
+    async def _track_call(self, awaitable: Awaitable[Result]) -> Result:
+        self._calls.add(call := asyncio.ensure_future(awaitable))
+        try:
+            return await call
+        finally:
+            del call, awaitable  # A traceback would keep it in `_calls`.
 
     def _convert_error(self, error: Exception) -> ObjectStoreError:
         excerpts = dict.fromkeys("".join(groups).strip() for groups in _EXCERPT_PATTERN.findall(str(error)))

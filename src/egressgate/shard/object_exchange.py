@@ -85,13 +85,21 @@ class ObjectExchanger:
                 is_on_majority = await self._exchange_with_majority(logged)
         # Without a majority, two replicas could each refuse the object that the other one counts.
         is_refused = is_on_majority and not is_admitted
-        return PartAcceptance(await self.list_missing_chunks(logged), is_refused, is_on_majority)
+        return PartAcceptance(await self._list_missing_chunks(logged), is_refused, is_on_majority)
 
-    async def list_missing_chunks(self, logged: LoggedFile, *, asks_peers: bool = False) -> list[int]:
+    async def answer_probe(self, logged: LoggedFile) -> list[int]:
+        """After a failed write, raise until the store works again, so that gates send no chunks in vain."""
+        if not self._files.open_store(logged.key).has_file(logged.file):
+            if self._last_failure is not None:
+                await self._marker.check_writes()
+                self._last_failure = None
+            with convert_disk_error():
+                await self._exchange_with_majority(logged)
+        return await self._list_missing_chunks(logged)
+
+    async def _list_missing_chunks(self, logged: LoggedFile) -> list[int]:
         registry, file = self._files.open_objects(logged.key), logged.file
         with convert_disk_error():
-            if asks_peers and not registry.has_file(file):
-                await self._exchange_with_majority(logged)
             versions = {} if registry.has_file(file) else await self._merge_versions(logged, [])
         if registry.has_file(file) or file.name in registry.erased_names:
             self._record_arrival(logged.key, logged.position)

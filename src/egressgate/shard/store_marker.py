@@ -4,15 +4,18 @@ Without it, a wrong bucket would look like the loss of every file, and would tak
 """
 
 import asyncio
+from collections.abc import Awaitable
 
 from egressgate.errors import InputError
 from egressgate.node.environment import Environment
 from egressgate.shard.object_ranges import require_marker
 from egressgate.storage.interfaces import Disk, ObjectClient
+from egressgate.transport.interfaces import Result
 
 # Its one empty file has the name of the marker. Backups copy it with the directories of payload files.
 MARKER_DIRECTORY_NAME = "payloads-store-marker"
 _KEY_PREFIX = "replicas/"
+_CONTENT = b"egressgate\n"
 
 
 def has_used_object_store(disk: Disk) -> bool:
@@ -31,20 +34,26 @@ class StoreMarker:
         self._directory = environment.disk.open_directory(MARKER_DIRECTORY_NAME)
         self._key: str | None = None
         self._creation: asyncio.Future[str] | None = None
+        self._write_check: asyncio.Future[None] | None = None
         self._found_keys: set[str] = set()
 
     async def open_key(self) -> str:
         """Return the marker's key. Only a replica's first use of a store needs that store."""
         if self._key is None:
             if self._creation is None or self._creation.done():
-                self._creation = asyncio.ensure_future(self._load_key())
-                self._creation.add_done_callback(lambda task: task.cancelled() or task.exception())
+                self._creation = _start_task(self._load_key())
             return await asyncio.shield(self._creation)
         return self._key
 
     async def require_presence(self) -> None:
         """Raise unless the store has the marker now. Only then does it prove that an object is absent."""
         await require_marker(self._client, await self.open_key())
+
+    async def check_writes(self) -> None:
+        """Raise unless the store takes a small write. Concurrent callers share one."""
+        if self._write_check is None or self._write_check.done():
+            self._write_check = _start_task(self._rewrite_marker())
+        await asyncio.shield(self._write_check)
 
     async def is_store_shared(self, marker_key: str) -> bool:
         """Return whether the replica that has `marker_key` uses this replica's store."""
@@ -55,11 +64,22 @@ class StoreMarker:
             self._found_keys.add(marker_key)
         return True
 
+    async def _rewrite_marker(self) -> None:
+        await self.require_presence()
+        await self._client.put_object(await self.open_key(), _CONTENT)
+
     async def _load_key(self) -> str:
         if not (names := self._directory.list_names()):
             names = [f"{self._random.getrandbits(128):032x}"]
-            await self._client.put_object(_KEY_PREFIX + names[0], b"egressgate\n")
+            await self._client.put_object(_KEY_PREFIX + names[0], _CONTENT)
             self._directory.create_file(names[0])
         await self._directory.sync_names()
         self._key = _KEY_PREFIX + min(names)
         return self._key
+
+
+def _start_task(awaitable: Awaitable[Result]) -> asyncio.Future[Result]:
+    """Its callers may all be cancelled before it fails."""
+    task = asyncio.ensure_future(awaitable)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task

@@ -11,7 +11,8 @@ RANGE_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS
 FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 # Of one request to the object store, with its retries. An expiry makes the gate repeat the range.
 STORE_TIMEOUT_SECONDS = 6 * CALL_TIMEOUT_SECONDS
-STORE_RETRY_SECONDS = 1.0  # The client repeats a failed request for this long, unless the URL says otherwise.
+STORE_RETRY_SECONDS = 2.0  # The client repeats a failed request for this long, unless the URL says otherwise.
+MIN_STORE_HEDGE_SECONDS = 1.0  # A read or a write gets another attempt after at least this long.
 STORE_EXIT_POLL_SECONDS = 0.001
 # Between two removals of a site's erased objects. A paused worker can write one after the first.
 OBJECT_REMOVAL_INTERVAL_SECONDS = 600.0

@@ -23,7 +23,7 @@ from egressgate.shard.timing import COPY_WAIT_SECONDS
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_exception
 from egressgate.transport.fair_share import CHUNK_BYTES_PER_SECOND, SMALL_BODY_BYTES, FairShare
-from egressgate.transport.heartbeats import hold_reply
+from egressgate.transport.heartbeats import hold_reply, hold_reply_until_exit
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, decode_body
@@ -109,10 +109,11 @@ class UploadEndpoints:
             await replica.file_quorum.require_copies(read.snapshot, *position)
         replica.quota.reserve_upload(key, position)
         if self._objects is not None:
-            if size_bytes and (grant := await self._objects.grant_write(logged)):
-                self._writes.record_write(key)
-                return grant
-            missing = await self._objects.list_missing_chunks(logged, asks_peers=True)
+            with hold_reply_until_exit(send_heartbeat):
+                if size_bytes and (grant := await self._objects.grant_write(logged)):
+                    self._writes.record_write(key)
+                    return grant
+                missing = await self._objects.answer_probe(logged)
         elif size_bytes and (grant := await self._writes.grant_write(key, position, file)):
             replica.pending_forwards.record_upload(key, position, is_finished=False)
             return grant

@@ -110,8 +110,9 @@ def test_failed_store_delays_the_receipt_but_no_entry_and_loses_nothing(fault):
         first_index = await deliver_wide_night(vendor, 1)
         store.fault = fault
         site, index = await deliver_entry(vendor)
-        with pytest.raises(UnavailableError, match="the payload store fake://bucket has failed"):
-            await send_range(vendor, site, index, ALL_CHUNKS)
+        for chunks in (ALL_CHUNKS, range(0)):  # The refusal of a probe spares the gate its chunks.
+            with pytest.raises(UnavailableError, match="the payload store fake://bucket has failed"):
+                await send_range(vendor, site, index, chunks)
         site.append_command(Erase(last_window=START_DATE - datetime.timedelta(days=5)))
         await vendor.deliver_log(site)
         await vendor.start_hosts(vendor.shards[0])
