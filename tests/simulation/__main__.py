@@ -35,15 +35,20 @@ from tests.simulation.admin.vendor_credentials import draw_vendor_steps, run_adm
 from tests.simulation.outcome import RunSummary
 from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
+from tests.simulation.raft.exclusion_schedule import run_core_exclusion_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
+from tests.simulation.shard import exclusion_mutations
 from tests.simulation.shard import file_schedule as shard_file_schedule
 from tests.simulation.shard import mutations as shard_mutations
 from tests.simulation.shard.erasure_schedule import run_erasure_seed
+from tests.simulation.shard.exclusion_schedule import run_exclusion_seed
 from tests.simulation.shard.roster_schedule import run_roster_seed
 from tests.simulation.shard.schedule import run_shard_seed
+from tests.simulation.shard.store_schedule import run_store_seed
 from tests.simulation.system import file_mutations, mirror_mutations
 from tests.simulation.system import mutations as system_mutations
+from tests.simulation.system.exclusion_schedule import ExclusionSchedule, FileExclusionSchedule
 from tests.simulation.system.file_schedule import FileRestoreSchedule, run_file_seed
 from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
@@ -66,13 +71,20 @@ SIMULATORS = {
     "shard": run_shard_seed,
     "shard-files": shard_file_schedule.run_file_seed,
     "shard-erasure": run_erasure_seed,
+    "shard-exclusion": run_exclusion_seed,
+    "shard-store": run_store_seed,
     "rosters": run_roster_seed,
     "node": run_node_seed,
     "core": run_core_seed,
+    "core-exclusion": run_core_exclusion_seed,
+    "node-exclusion": functools.partial(run_node_seed, has_exclusions=True),
+    "system-exclusion": functools.partial(run_system_seed, schedule_type=ExclusionSchedule),
+    "files-exclusion": functools.partial(run_file_seed, schedule_type=FileExclusionSchedule),
 }
 MUTATIONS = (
     raft_mutations.MUTATIONS
     | shard_mutations.MUTATIONS
+    | exclusion_mutations.MUTATIONS
     | system_mutations.MUTATIONS
     | admin_mutations.MUTATIONS
     | mirror_mutations.MUTATIONS

@@ -1,9 +1,11 @@
 """Refuses the revoked certificates of operators and ingest nodes.
 
 Every shard stores the model log's roster chain, which records them, under one fixed key. Each request reads
-that key from a majority, so a replica that has missed a revocation cannot serve its certificate.
+that key from a majority, so a replica that has missed a revocation cannot serve its certificate. The
+endpoints for a shard that has no majority use the replica's own copy.
 """
 
+from egressgate.api.exclusion import EXCLUDE_MEMBER, READ_MEMBERSHIP
 from egressgate.api.log import Empty
 from egressgate.api.rosters import ADD_VENDOR_ROSTER, ChainRequest
 from egressgate.api.vendor import OPERATOR_ROLES
@@ -29,7 +31,11 @@ class ShardAccess:
 
     async def check_request(self, request: Request) -> None:
         if (peer := self._ingest_nodes.identify_client(request)) is not None and peer.role in OPERATOR_ROLES:
-            chain = (await self._replica.confirm_state(VENDOR_CHAIN_KEY)).chain
+            if request.path in (READ_MEMBERSHIP.path, EXCLUDE_MEMBER.path):
+                self._replica.log.require_loaded()
+                chain = self._replica.store.get_snapshot(VENDOR_CHAIN_KEY).chain
+            else:
+                chain = (await self._replica.confirm_state(VENDOR_CHAIN_KEY)).chain
             file_serial = self._replica.environment.get_revocations().minimum_operator_serial
             check_client_serial(chain.notes if chain else (), peer.role, peer.serial, file_serial)
 

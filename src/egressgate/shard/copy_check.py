@@ -14,7 +14,7 @@ from egressgate.shard.snapshot import Heads
 async def confirm_copy(quorum: Quorum, shard_name: str) -> ConfirmedCopy:
     """The caller has checked that this replica is verified."""
     store, log, incarnation = quorum.store, quorum.log, quorum.get_incarnation()
-    listings = list(filter(None, await asyncio.gather(*map(_fetch_listing, quorum.group.peers.values()))))
+    listings = list(filter(None, await asyncio.gather(*map(fetch_listing, quorum.group.peers.values()))))
     if 1 + len(listings) < quorum.group.majority:
         raise UnavailableError("no verified majority of the shard's replicas has answered")
     # Each confirmed state is on a member of this majority.
@@ -48,7 +48,7 @@ async def confirm_copy(quorum: Quorum, shard_name: str) -> ConfirmedCopy:
     return copy
 
 
-async def _fetch_listing(peer: Peer) -> tuple[dict[str, Heads], MissingFiles] | None:
+async def fetch_listing(peer: Peer) -> tuple[dict[str, Heads], MissingFiles] | None:
     """Return None if `peer` is silent or unverified."""
     heads_by_key: dict[str, Heads] = {}
     cursor = ChangesRequest(incarnation=0, change_count=0)

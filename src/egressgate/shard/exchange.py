@@ -8,14 +8,15 @@ import contextlib
 from collections.abc import Callable
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Enrolment
 from egressgate.shard.claimed_origins import is_claim_replaceable
-from egressgate.shard.peer_messages import Answer, Offer
+from egressgate.shard.membership import ShardMembership
+from egressgate.shard.peer_messages import Answer, EpochAnswer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import (
@@ -54,6 +55,7 @@ class Outcome(msgspec.Struct, frozen=True):
     is_peer_verified: bool
     peer_restart_count: int  # From before the offer.
     diverged_origins: frozenset[str]
+    is_excluded: bool  # Whether the peer excludes this replica.
 
 
 class Exchanger:
@@ -64,7 +66,9 @@ class Exchanger:
         is_verified: Callable[[str], bool],
         check_space: Callable[[Snapshot, int], None],
         is_enrolled: Callable[[Enrolment], bool],
+        get_membership: Callable[[], ShardMembership],
     ) -> None:
+        self.get_membership = get_membership
         self._check_space = check_space
         self._is_enrolled = is_enrolled
         self._store = store
@@ -106,6 +110,7 @@ class Exchanger:
             snapshot, restart_count = self._store.get_snapshot(key), peer.restart_count
             is_verified = self._is_verified(key)
             answer: Answer = await peer.call(Offer(key, snapshot.heads, records + snapshot.list_evidence()))
+            peer.record_epoch(answer.epoch if isinstance(answer, EpochAnswer) else 0)
             diverged_origins = answer.diverged_origins + self._store_records(answer.records)
             if answer.heads != snapshot.heads:
                 records, own_diverged_origins = self._compare_heads(key, answer.heads)
@@ -114,7 +119,13 @@ class Exchanger:
                 self._keep_evidence(diverged_origins)
                 origins = frozenset(diverged_origins)
                 return Outcome(
-                    snapshot, is_verified, answer.heads, answer.is_verified, restart_count, origins
+                    snapshot,
+                    is_verified,
+                    answer.heads,
+                    answer.is_verified,
+                    restart_count,
+                    origins,
+                    isinstance(answer, EpochAnswer) and answer.is_excluded,
                 )
             # Each round moves a head, so the lengths of the logs bound the loop.
             if previous_heads == (previous_heads := (snapshot.heads, answer.heads)):
@@ -131,6 +142,9 @@ class Exchanger:
         answer = Answer(
             snapshot.heads, records + snapshot.list_evidence(), diverged_origins, self._is_verified(offer.key)
         )
+        if (membership := self.get_membership()).epoch:
+            is_excluded = peer.member_id in membership.excluded_ids
+            answer = EpochAnswer(**asdict(answer), epoch=membership.epoch, is_excluded=is_excluded)
         if snapshot.record_index <= self._log.synced_index:
             return answer
         if self._unsent_size_bytes >= MAX_UNSENT_ANSWER_BYTES:

@@ -99,7 +99,9 @@ class FileQuorum:
                 if not self._is_synced(snapshot.key):
                     spawn(signal_own_sync())
         if sizes is None:
-            raise UnavailableError("no majority of the shard's verified replicas has reported its files")
+            raise quorum.build_stall_error(
+                "no majority of the shard's verified replicas has reported its files"
+            )
         for mirror in mirrors:
             (majority, largest, _), log = sizes[mirror.origin], (snapshot.key, mirror.generation)
             if majority >= self._minority_sizes.get(log, (0, 0.0))[0]:
@@ -150,7 +152,7 @@ class FileQuorum:
         """Return the answer, unless it is sent after a copy or a sync."""
         is_copying = self._start_copy(peer, offer.key, offer.heads, offer.complete_sizes, is_for_receipt=True)
         if not is_copying and self._is_synced(offer.key):
-            return self._build_answer(offer)
+            return self._build_answer(peer, offer)
         self._spawn(self._send_delayed_answer(peer, call_id, offer, is_copying))
         return None
 
@@ -183,7 +185,10 @@ class FileQuorum:
         peer_votes = [
             report.answer.complete_sizes
             for peer, report in reports.items()
-            if report and report.answer.is_verified and report.restart_count == peer.restart_count
+            if report
+            and report.answer.is_verified
+            and report.restart_count == peer.restart_count
+            and self._quorum.is_included(peer)
         ]
         # A member that lacks one of the trees says nothing about the files that a majority holds.
         votes = [sizes for sizes in votes + peer_votes if all(sizes)]
@@ -211,8 +216,9 @@ class FileQuorum:
         snapshots = map(self._store.get_snapshot, (key, ERASURE_KEY_PREFIX + key))
         return all(each.record_index <= self._quorum.log.synced_index for each in snapshots)
 
-    def _build_answer(self, offer: FilesOffer) -> FilesAnswer:
-        return FilesAnswer(self.compute_own_sizes(offer.key, offer.heads), self._is_verified(offer.key))
+    def _build_answer(self, peer: Peer, offer: FilesOffer) -> FilesAnswer:
+        may_count = self._is_verified(offer.key) and self._quorum.is_included(peer)
+        return FilesAnswer(self.compute_own_sizes(offer.key, offer.heads), may_count)
 
     async def _send_delayed_answer(
         self, peer: Peer, call_id: int, offer: FilesOffer, is_copying: bool
@@ -222,7 +228,7 @@ class FileQuorum:
                 lambda: not self._copier.has_advancing_copy(offer.key), COPY_WAIT_SECONDS
             )
         try:
-            answer = self._build_answer(offer)
+            answer = self._build_answer(peer, offer)
             if not self._is_synced(offer.key):
                 await self._quorum.log.wait_until_synced()
             peer.send_message(call_id, answer)

@@ -45,15 +45,16 @@ class ShardFileRepairer:
         self._copier = copier
         self._peer_files = peer_files
         self._spawn = spawn
-        self._searches: dict[LoggedFile, asyncio.Future[bool]] = {}  # See `_search_peers`.
+        # Each result has the members that have nothing more of the file. See `_search_peers`.
+        self._searches: dict[LoggedFile, asyncio.Future[list[int]]] = {}
 
     async def repair_files(self, *, is_refill: bool) -> bool:
         """Start the copies of the files that peers have. Return whether answers show that none is left.
 
-        A refill, which follows an unverified start, needs every peer's answer and every file. Otherwise a
-        stopped peer or a full disk must not keep this replica from serving.
+        A refill, which follows an unverified start, needs every included peer's answer and every file.
+        Otherwise a stopped peer or a full disk must not keep this replica from serving.
         """
-        copier, group, answered_peers = self._copier, self._quorum.group, []
+        copier, peers, answered_peers = self._copier, self._quorum.list_included_peers(), []
 
         def count_copies() -> int:
             return copier.started_count - (0 if is_refill else copier.refused_count)
@@ -66,8 +67,8 @@ class ShardFileRepairer:
         earlier_count = count_copies()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRM_TIMEOUT_SECONDS):
-                await asyncio.gather(*map(exchange_with_peer, group.peers.values()))
-        has_answers = len(answered_peers) >= (len(group.peers) if is_refill else group.majority - 1)
+                await asyncio.gather(*map(exchange_with_peer, peers))
+        has_answers = len(answered_peers) >= (len(peers) if is_refill else self._quorum.group.majority - 1)
         return has_answers and not copier.copies and count_copies() <= earlier_count
 
     async def _exchange_differences(self, peer: Peer) -> bool:
@@ -117,7 +118,7 @@ class ShardFileRepairer:
                 # The marker covers no file, so every start searches. Only a refill must finish.
                 with contextlib.suppress(EgressGateError):
                     for key in () if self._has_copied_files else list(self._files.keys):
-                        await self.search_missing_files(key)
+                        await self.search_missing_files(key, needs_excluded_peers=False)
                     self._has_copied_files = True
                 self._has_copied_files |= not is_refill
                 changes.notify_waiters()
@@ -146,9 +147,9 @@ class ShardFileRepairer:
             await asyncio.sleep(max(REPAIR_INTERVAL_SECONDS, file.size_bytes / SCRUB_BYTES_PER_SECOND))
         # Otherwise `repair_forever` is copying them, or the search would fetch chunks that are being sent.
         if self._has_copied_files and not self._copier.writes.has_recent_write(key):
-            await self.search_missing_files(key)
+            await self.search_missing_files(key, needs_excluded_peers=False)
 
-    async def search_missing_files(self, key: str) -> bool:
+    async def search_missing_files(self, key: str, *, needs_excluded_peers: bool = True) -> bool:
         """Return whether all had space, and raise unless every peer answers for each of those.
 
         An exchange copies no file after a peer's first gap, and none whose loss is logged.
@@ -166,7 +167,7 @@ class ShardFileRepairer:
             has_space = self._quota.has_copy_space(key, (logged.generation, logged.leaf_index))
             if not (has_space and (self._files.has_object_store or self._files.has_space(logged.file))):
                 is_complete = False
-            elif not await self._search_peers(logged):
+            elif not await self._search_peers(logged, needs_excluded_peers=needs_excluded_peers):
                 raise UnavailableError(f"the search for payload {logged.file.sha256} has not ended")
         if logged_files and self._quorum.store.get_snapshot(key).has_lost_files():
             self._files.schedule_check(
@@ -243,16 +244,22 @@ class ShardFileRepairer:
             files.has_object_store or files.is_reserved(logged.key, position) or files.has_space(logged.file)
         )
 
-    async def _search_peers(self, logged: LoggedFile, holder: Peer | None = None) -> bool:
+    async def _search_peers(
+        self, logged: LoggedFile, holder: Peer | None = None, *, needs_excluded_peers: bool = True
+    ) -> bool:
         """Collect chunks from all peers, also from partial files. The search may outlast the call.
 
-        Return whether it has ended with the whole file, or with an answer from every peer.
+        Return whether it has ended with the whole file, or with an answer from every peer. Only that proves
+        a loss, because an excluded peer may have the last copy.
         """
         if (search := self._searches.get(logged)) is None:
             search = self._searches[logged] = asyncio.get_running_loop().create_future()
             self._spawn(self._run_search(logged, holder))
         await asyncio.wait([search], timeout=COPY_WAIT_SECONDS)
-        return search.done() and search.result()
+        needed_peers = (
+            self._quorum.group.peers.values() if needs_excluded_peers else self._quorum.list_included_peers()
+        )
+        return search.done() and all(peer.member_id in search.result() for peer in needed_peers)
 
     async def _search_objects(self, logged: LoggedFile, member_ids: list[int]) -> tuple[list[int], bool]:
         """Return the members that may have other chunks, and False if an object store has not answered."""
@@ -272,7 +279,7 @@ class ShardFileRepairer:
         return source_ids, True
 
     async def _run_search(self, logged: LoggedFile, holder: Peer | None) -> None:
-        store, is_final = self._files.open_store(logged.key), False
+        store, exhausted_ids = self._files.open_store(logged.key), []
         # The wait for a silent peer would delay every other copy of the file.
         peers = self._quorum.group.peers
         member_ids = [member_id for member_id, peer in peers.items() if peer not in self._quorum.silent_peers]
@@ -287,9 +294,10 @@ class ShardFileRepairer:
                 is_stored = store.has_file(logged.file) or (
                     bool(source_ids) and await self._peer_files.fetch_file(store, logged.file, source_ids)
                 )
-            is_final = is_stored or (is_listed and len(member_ids) == len(peers))
+            exhausted_ids = list(peers) if is_stored else member_ids if is_listed else []
+            is_final = len(exhausted_ids) == len(peers)
             self._quorum.log.require_loaded()
             if is_final and not self._quorum.store.get_snapshot(logged.key).is_file_needed(*position):
                 store.end_transfer(logged.file.name)  # The chunks of a peer's partial file are useless.
         self._copier.record_arrival(logged.key, (logged.generation, logged.leaf_index))
-        self._searches.pop(logged).set_result(is_final)
+        self._searches.pop(logged).set_result(exhausted_ids)

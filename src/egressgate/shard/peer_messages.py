@@ -4,6 +4,7 @@ import msgspec
 
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.shard.erasure_rule import ErasedPayloads
+from egressgate.shard.membership import ShardMemberState
 from egressgate.shard.object_keys import ObjectPart
 from egressgate.shard.segments import Segment
 from egressgate.shard.snapshot import Heads, SnapshotHead
@@ -83,7 +84,7 @@ class FilesOffer(_Message, frozen=True, tag=9):
 
 class FilesAnswer(_Message, frozen=True, tag=10):
     complete_sizes: tuple[int, ...]  # The receiver's. Each is 0 if it lacks that tree.
-    is_verified: bool  # For this key.
+    is_verified: bool  # For this key. False if it excludes the sender.
 
 
 class CopyRequest(_Message, frozen=True, tag=11):
@@ -159,10 +160,33 @@ class PartsAnswer(_Message, frozen=True, tag=41):
     may_have_chunks: bool  # Whether the receiver's disk, or another store, may have chunks of the file.
 
 
+class MemberReport(_Message, frozen=True, tag=50):
+    state: ShardMemberState
+
+
+class StateNotice(_Message, frozen=True, tag=51):
+    """The sender's `ShardMemberState` has changed. It has no reply."""
+
+
+class EpochAnswer(Answer, frozen=True, tag=53):
+    """The `Answer` of a replica that is past epoch 0. No peer of such a replica runs 0.6.0."""
+
+    epoch: int
+    is_excluded: bool  # Whether the receiver excludes the sender.
+
+
+class AbsenceStatement(_Message, frozen=True, tag=52):
+    """An administrator excludes `absent_ids`, and states that no other member's disk was restored."""
+
+    absent_ids: tuple[int, ...]
+    incarnation: int  # The receiver's. The statement covers no later one.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
 FEATURES_REQUEST = Offer("peer features/1", (), [])
+MEMBER_STATE_REQUEST = Offer("member state/1", (), [])
 LOSS_TIME_REQUEST = Offer("loss time/1", (), [])
 # Refused during the receiver's refill. Otherwise the reply is `AbsentFiles`, and a search for them starts.
 REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
@@ -185,6 +209,8 @@ PeerRequest = (
     | RemovalRequest
     | TransferPageRequest
     | PartsOffer
+    | StateNotice
+    | AbsenceStatement
 )
 PeerReply = (
     Answer
@@ -201,5 +227,7 @@ PeerReply = (
     | LossTime
     | AbsentFiles
     | PartsAnswer
+    | MemberReport
+    | EpochAnswer
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

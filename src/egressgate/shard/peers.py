@@ -37,6 +37,8 @@ class Peer:
         self.member_id = member_id
         self.incarnation: int | None = None  # From its last `Restart`.
         self.restart_count = 0
+        self.epoch = 0  # Of its `ShardMembership`, in its last reply.
+        self.epoch_change_count = 0
         self.disk_usage: DiskUsage | Answer | None = None  # Its last reply to `DISK_USAGE_REQUEST`.
         self.feature_names: tuple[str, ...] | None = None  # From its last reply to `FEATURES_REQUEST`.
         self._network = network
@@ -77,6 +79,10 @@ class Peer:
             self.restart_count += 1
             self.fail_calls("it restarted")
 
+    def record_epoch(self, epoch: int) -> None:
+        self.epoch_change_count += epoch != self.epoch
+        self.epoch = epoch
+
     def fail_calls(self, reason: str) -> None:
         for call_id in self._replies:
             self.handle_reply(call_id, Refusal(reason))
@@ -108,6 +114,9 @@ class PeerGroup:
 
     def count_restarts(self) -> int:
         return sum([peer.restart_count for peer in self.peers.values()])
+
+    def count_epoch_changes(self) -> int:
+        return sum([peer.epoch_change_count for peer in self.peers.values()])
 
     def start_receiving(self, handle_request: RequestHandler) -> None:
         self._handle_request = handle_request

@@ -2,14 +2,16 @@
 
 Each member of that majority held the state at some moment after the call began, and held nothing beyond it.
 Any two majorities share a member. So the state includes all that was ever confirmed, and it cannot disappear.
-Only verified members count, because any other may have lost a state that it confirmed.
+Only verified members count, because any other may have lost a state that it confirmed. A peer counts only if
+neither it nor this replica excludes the other.
 """
 
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
+from egressgate.api.exclusion import describe_stall
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.exchange import Exchanger, Outcome
@@ -38,14 +40,34 @@ class Quorum:
         log: RecordLog,
         exchanger: Exchanger,
         get_incarnation: Callable[[], int],
+        list_awaited_ids: Callable[[], Collection[int]],
     ) -> None:
         self.group = group
         self.store = store
         self.log = log
         self.exchanger = exchanger
         self.get_incarnation = get_incarnation
+        self._list_awaited_ids = list_awaited_ids
         self.rounds: dict[_Round, None] = {}
         self.silent_peers: set[Peer] = set()  # Those whose last call from `repair` timed out.
+
+    def is_included(self, peer: Peer) -> bool:
+        return peer.member_id not in self.exchanger.get_membership().excluded_ids
+
+    def list_included_peers(self) -> list[Peer]:
+        return list(filter(self.is_included, self.group.peers.values()))
+
+    def get_membership_version(self) -> tuple[int, int]:
+        """It changes with any member's epoch.
+
+        A replica that catches up from the included members does not tell an excluded one of its new
+        incarnation. That one must not add its earlier answer to those that follow the readmission.
+        """
+        return self.exchanger.get_membership().epoch, self.group.count_epoch_changes()
+
+    def build_stall_error(self, reason: str) -> UnavailableError:
+        awaited_ids = self._list_awaited_ids()
+        return UnavailableError(f"{reason}; {describe_stall(awaited_ids)}" if awaited_ids else reason)
 
     async def finish_rounds_forever(self) -> None:
         """Wake the rounds that lack only this replica's own sync."""
@@ -81,6 +103,7 @@ class _Round:
         self._incarnation = quorum.get_incarnation()
         self._rebuild_count = quorum.log.derived.rebuild_count
         self._restart_count = quorum.group.count_restarts()
+        self._membership_version = quorum.get_membership_version()
         self._outcomes: dict[Peer, Outcome] = {}
         self._errors: dict[Peer, str] = {}  # An exception would form a cycle that keeps the records alive.
 
@@ -102,6 +125,8 @@ class _Round:
     def is_outdated(self) -> bool:
         """Return whether another round may succeed: a peer has started, or the state changed meanwhile."""
         if self._restart_count != self._quorum.group.count_restarts():
+            return True
+        if self._membership_version != self._quorum.get_membership_version():
             return True
         agreements = self._list_agreements()
         own_count = any(outcome.is_verified for outcome in agreements)
@@ -130,7 +155,9 @@ class _Round:
         if any(outcome.diverged_origins for outcome in self._outcomes.values()):
             return DivergedError(DIVERGENCE_REASON)
         reasons = "".join(f"; {error}" for error in self._errors.values())
-        return UnavailableError(f"no majority of the shard's verified replicas answered{reasons}")
+        return self._quorum.build_stall_error(
+            f"no majority of the shard's verified replicas answered{reasons}"
+        )
 
     async def _run_exchange(self, peer: Peer, records: list[bytes]) -> None:
         try:
@@ -167,13 +194,17 @@ class _Round:
     def _list_valid_outcomes(self) -> list[Outcome]:
         """Leave out the answers of a peer that may have lost its disk since, and all if this replica has."""
         quorum = self._quorum
-        if (self._incarnation, self._rebuild_count) != (
+        if (self._incarnation, self._rebuild_count, self._membership_version) != (
             quorum.get_incarnation(),
             quorum.log.derived.rebuild_count,
+            quorum.get_membership_version(),
         ):
             return []
         return [
             outcome
             for peer, outcome in self._outcomes.items()
-            if outcome.is_peer_verified and outcome.peer_restart_count == peer.restart_count
+            if outcome.is_peer_verified
+            and outcome.peer_restart_count == peer.restart_count
+            and not outcome.is_excluded
+            and quorum.is_included(peer)
         ]

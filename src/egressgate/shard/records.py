@@ -11,6 +11,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.erasure_rule import ErasedPayloads, ErasureFacts
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
+from egressgate.shard.membership import ShardMembership
 from egressgate.storage.records import create_record_decoder
 
 
@@ -118,6 +119,7 @@ Record = (
     | StoreProposalRevision
     | StoreErasure
     | FinishCompaction
+    | ShardMembership
     | SkipDamagedRecord
 )
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

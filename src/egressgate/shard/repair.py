@@ -118,6 +118,7 @@ class Repairer:
 
     async def _list_differences(self) -> None:
         is_full_listing = self._verification.needs_listing(self._peer.member_id)
+        plan_count = self._verification.plan_count
         cursor = _FIRST_CURSOR if is_full_listing else self._cursor
         listed_heads: dict[str, Heads] = {}
         is_last_page = False
@@ -137,7 +138,7 @@ class Repairer:
         unequal = {
             key: heads for key, heads in listed_heads.items() if heads != store.get_snapshot(key).heads
         }
-        if is_full_listing:
+        if is_full_listing and plan_count == self._verification.plan_count:
             self.differing_keys |= dict.fromkeys(unequal)
             self._verification.record_listing(self._peer.member_id, self.differing_keys)
             self._changes.notify_waiters()

@@ -16,10 +16,13 @@ from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.copy_check import confirm_copy
 from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.exchange import Exchanger
+from egressgate.shard.exclusion import ShardExcluder
 from egressgate.shard.file_copies import FileCopier
 from egressgate.shard.file_quorum import FileQuorum
 from egressgate.shard.file_repair import ShardFileRepairer
 from egressgate.shard.loss_record import LossRecord
+from egressgate.shard.member_copy import MemberCopier
+from egressgate.shard.member_monitor import MemberMonitor
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.mirror_transfer import MirrorTransfers
 from egressgate.shard.model_files import ModelFileStager
@@ -30,8 +33,10 @@ from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     FEATURES_REQUEST,
     LOSS_TIME_REQUEST,
+    MEMBER_STATE_REQUEST,
     OWN_FEATURES,
     REFILL_STATUS_REQUEST,
+    AbsenceStatement,
     Changes,
     ChangesRequest,
     CopyRequest,
@@ -49,11 +54,12 @@ from egressgate.shard.peer_messages import (
     PeerRequest,
     RemovalReport,
     RemovalRequest,
+    StateNotice,
     TransferPageRequest,
 )
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.pending_forwards import PendingForwards
-from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
+from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, DIVERGENCE_REASON, DivergedError, Quorum
 from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import Record, StoreErasure
@@ -69,6 +75,7 @@ from egressgate.shard.store import Replay, ShardStore
 from egressgate.shard.store_marker import check_store_setting
 from egressgate.shard.verification import Verification
 from egressgate.tlog.keys import SigningKey
+from egressgate.transport.config import DEFAULT_EXCLUSION_TIMEOUT_SECONDS
 from egressgate.transport.interfaces import PeerNetwork
 
 CHANGES_PAGE_KEY_COUNT = 1024
@@ -90,6 +97,7 @@ class ShardSettings:
     vendor_key: str
     site_quota_mib: int | None = None
     payload_retention_days: int | None = None
+    exclusion_timeout_seconds: float = DEFAULT_EXCLUSION_TIMEOUT_SECONDS
 
 
 class ShardReplica:
@@ -118,12 +126,27 @@ class ShardReplica:
             lambda key: self.verification.is_verified(key),
             lambda snapshot, size_bytes: self.quota.check_copy(snapshot, size_bytes),
             self.is_enrolled,
+            lambda: self.exclusion.get_membership(),
         )
         self._quorum = Quorum(
-            self._group, self.store, self.log, self._exchanger, lambda: self.verification.incarnation
+            self._group,
+            self.store,
+            self.log,
+            self._exchanger,
+            lambda: self.verification.incarnation,
+            lambda: self.exclusion.build_report().awaited_ids,
         )
         self.quota: SiteQuota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
+        )
+        self.exclusion: ShardExcluder = ShardExcluder(
+            settings.member_id,
+            self._quorum,
+            MemberMonitor(self._group, self._changes, settings.exclusion_timeout_seconds),
+            MemberCopier(self._quorum, self.quota, self.loss_record),
+            environment.disk,
+            lambda: self.verification,
+            self._changes,
         )
         self.peer_files = peer_files = PeerFiles(network, self.store.files.stores.get)
         self.transfers = MirrorTransfers(self.store, self.log, self.quota.check_copy)
@@ -162,11 +185,13 @@ class ShardReplica:
         check_store_setting(self.environment)
         await migrate_raft_storage(self.environment.disk)
         self.loss_record.load_time()
+        self.exclusion.load_files()
         self.verification = self._create_verification(is_complete=await self.log.open_log())
         self._group.start_receiving(self._handle_request)
         async with asyncio.TaskGroup() as tasks:
             self._tasks = tasks
             tasks.create_task(self.log.run_tasks())
+            tasks.create_task(self.exclusion.run_tasks())
             tasks.create_task(self.store.files.write_failure.wait_for_failure())
             tasks.create_task(self.remover.remove_forever())
             if self._object_remover and self._object_mover:
@@ -190,7 +215,9 @@ class ShardReplica:
     def require_service(self, key: str) -> None:
         self.log.require_loaded()
         if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
-            raise UnavailableError("this replica is catching up and serves nothing yet")
+            if key in self.verification.uncovered_keys:
+                raise DivergedError(DIVERGENCE_REASON)
+            raise self._quorum.build_stall_error("this replica is catching up and serves nothing yet")
 
     def store_record(self, record: Record, replay: Replay | None = None) -> bytes | None:
         """Append `record` to this replica alone. Return its encoding, or None if it would change nothing."""
@@ -238,7 +265,7 @@ class ShardReplica:
     async def confirm_copy(self) -> ConfirmedCopy:
         self.log.require_loaded()
         if not self.verification.is_caught_up():
-            raise UnavailableError("this replica is unverified, and is catching up")
+            raise self._quorum.build_stall_error("this replica is unverified, and is catching up")
         copy = await confirm_copy(self._quorum, self.settings.shard)
         for key in list(copy.undelivered_ranges):  # A peer may have a file after its first missing one.
             try:
@@ -252,7 +279,9 @@ class ShardReplica:
         return copy
 
     def is_ready(self) -> bool:
-        is_quorum = 1 + self._count_reachable_peers() >= self._group.majority
+        excluded_ids = self.exclusion.list_excluded_ids()
+        member_ids = {self.settings.member_id, *self._list_reachable_ids()}.difference(excluded_ids)
+        is_quorum = self.settings.member_id in member_ids and len(member_ids) >= self._group.majority
         is_caught_up = self.verification.is_caught_up() and self.file_repairer.is_caught_up()
         return self.log.is_loaded and is_caught_up and is_quorum and self.remover.is_caught_up()
 
@@ -261,7 +290,7 @@ class ShardReplica:
         pending_count = len(object_remover.list_pending_keys()) if object_remover else 0
         return {
             "shard_is_verified": self.log.is_loaded and self.verification.is_complete,
-            "shard_reachable_peers": self._count_reachable_peers(),
+            "shard_reachable_peers": len(self._list_reachable_ids()),
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
             "shard_refused_sites": self.quota.count_refused_sites(),
             "shard_missing_files": self.store.files.count_missing_leaves(self.settings.shard),
@@ -276,7 +305,7 @@ class ShardReplica:
             "shard_damaged_records": len(totals.damaged_indexes),
             "shard_rebuilds_total": self.log.derived.rebuild_count,
             "shard_rejected_frames_total": self._group.rejected_frame_count,
-        }
+        } | self.exclusion.build_report().collect_metrics()
 
     async def _run_incarnation(self, verification: Verification) -> None:
         """Repair from every peer, and write the marker once this replica is verified and has its files."""
@@ -318,7 +347,7 @@ class ShardReplica:
         """Return whether `verification` is complete, as it is once a damaged record's state is back."""
         if (
             not verification.is_complete
-            and self.log.is_loaded
+            and self.exclusion.is_record_stored()
             and (snapshots := self.log.undamaged_snapshots)
         ):
             verification.is_complete = all(
@@ -355,6 +384,8 @@ class ShardReplica:
             return self.quota.measure_disk()
         if request == FEATURES_REQUEST:
             return OWN_FEATURES
+        if request == MEMBER_STATE_REQUEST:
+            return self.exclusion.build_own_report()
         if request == LOSS_TIME_REQUEST:
             return LossTime(self.loss_record.time_seconds)
         if request == REFILL_STATUS_REQUEST:
@@ -381,6 +412,11 @@ class ShardReplica:
             return self._build_removal_report(request.key)
         if isinstance(request, TransferPageRequest):
             return self.transfers.read_page(request)
+        if isinstance(request, StateNotice):
+            self.exclusion.monitor.request_poll(peer.member_id)
+            return None
+        if isinstance(request, AbsenceStatement):
+            return self.exclusion.accept_statement(request)
         if isinstance(request, ChangesRequest):
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)
@@ -401,8 +437,11 @@ class ShardReplica:
             is_verified=self.verification.is_caught_up(),
         )
 
-    def _count_reachable_peers(self) -> int:
+    def _list_reachable_ids(self) -> list[int]:
         if not self._repairers:
-            return 0
+            return []
         oldest_time = asyncio.get_running_loop().time() - PEER_SILENCE_SECONDS
-        return sum(repairer.last_verified_reply_time > oldest_time for repairer in self._repairers)
+        repairers = zip(self._group.peers, self._repairers, strict=True)
+        return [
+            member_id for member_id, repairer in repairers if repairer.last_verified_reply_time > oldest_time
+        ]

@@ -56,5 +56,6 @@ def _create_service(
         config.vendor_key,
         config.site_quota_mib,
         config.payload_retention_days,
+        config.exclusion_timeout_seconds,
     )
     return ShardService(settings, dataclasses.replace(environment, object_client=object_client), peers)

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from egressgate.api.exclusion import EXCLUDE_MEMBER, READ_MEMBERSHIP, ExclusionRequest, MembershipReport
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY
 from egressgate.api.restores import READ_RESTORE_TIME, RestoreTime
@@ -48,6 +49,8 @@ class ShardService:
         self._router.add_endpoint(CHECK_STOP, lambda *_: self.replica.check_stop(), ("shard",))
         self._router.add_endpoint(CONFIRM_COPY, lambda *_: self.replica.confirm_copy(), ("shard",))
         self._router.add_endpoint(READ_RESTORE_TIME, self._read_restore_time, OPERATOR_ROLES)
+        self._router.add_endpoint(READ_MEMBERSHIP, self._read_membership, ("shard", *OPERATOR_ROLES))
+        self._router.add_endpoint(EXCLUDE_MEMBER, self._exclude_member, OPERATOR_ROLES)
         self._router.add_endpoint(READ_CLOSURE, self._read_closure, None)
         self._retention = RetentionClock(self.replica)
         self._sites = SiteAccess(self.replica, self._retention)
@@ -93,6 +96,12 @@ class ShardService:
         self.replica.log.require_loaded()
         return RestoreTime(time=self.replica.loss_record.time_seconds)
 
+    async def _read_membership(self, _message: Empty, _: Request) -> MembershipReport:
+        return self.replica.exclusion.build_report()
+
+    async def _exclude_member(self, message: ExclusionRequest, _: Request) -> MembershipReport:
+        return await self.replica.exclusion.force_exclusion(message.member_id)
+
     async def _read_closure(self, query: LogQuery, _: Request) -> Closure:
         """Answer without a majority, because a closure is final."""
         self.replica.log.require_loaded()
@@ -131,7 +140,7 @@ class ShardService:
         return await self._select_handler(request).handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        """Do nothing: a shard has no leadership to transfer."""
+        await self.replica.exclusion.prepare_shutdown()
 
     def is_ready(self) -> bool:
         return self.replica.is_ready()

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from egressgate.api.node_status import StopVerdict, build_replica_verdict
 from egressgate.errors import UnavailableError
 from egressgate.shard.peer_messages import REFILL_STATUS_REQUEST, AbsentFiles, Changes, ChangesRequest
@@ -13,10 +15,15 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 async def check_stop(quorum: Quorum) -> StopVerdict:
     peers = quorum.group.peers
     reasons = await asyncio.gather(*(_fetch_unavailable_reason(quorum, peer) for peer in peers.values()))
-    return build_replica_verdict(dict(zip(peers, reasons, strict=True)))
+    verdict = build_replica_verdict(dict(zip(peers, reasons, strict=True)))
+    if quorum.store.files.has_object_store:
+        return replace(verdict, reason=f"{verdict.reason}; the object store must supply the payload files")
+    return verdict
 
 
 async def _fetch_unavailable_reason(quorum: Quorum, peer: Peer) -> str | None:
+    if not quorum.is_included(peer):
+        return "excluded"
     try:
         async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
             page: Changes = await peer.call(ChangesRequest(incarnation=0, change_count=0))

@@ -27,6 +27,7 @@ from egressgate.node.environment import Environment
 from egressgate.shard.erasure_index import ErasureIndex, StoredErasures
 from egressgate.shard.erasure_rule import ErasureFacts
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
+from egressgate.shard.membership import ShardMembership
 from egressgate.shard.mirror_files import FileRow, MirrorFiles
 from egressgate.shard.records import (
     CompactedMirror,
@@ -107,6 +108,7 @@ class _Totals(msgspec.Struct):
     proposal_revision: int = 0
     erasures: StoredErasures = msgspec.field(default_factory=StoredErasures)
     targeted: TargetedProposals = TargetedProposals()
+    membership: ShardMembership = ShardMembership()
 
 
 class ShardStore:
@@ -202,6 +204,8 @@ class ShardStore:
         elif isinstance(record, StoreErasure):
             facts = self.erasures.get_facts(record.key).merge_facts(record.facts)
             self._set_erasure_facts(record.key, facts, index)
+        elif isinstance(record, ShardMembership):
+            self.totals.membership = record
         elif isinstance(record, FinishCompaction):
             for compacted in record.mirrors:
                 self._record_compaction(compacted)
@@ -242,7 +246,7 @@ class ShardStore:
 
     def is_new_record(self, record: Record) -> bool:
         """Return whether `record` would change the state, provided that it is valid."""
-        if isinstance(record, SkipDamagedRecord | FinishCompaction):
+        if isinstance(record, SkipDamagedRecord | FinishCompaction | ShardMembership):
             return False
         if isinstance(record, StoreErasure):
             facts = self.erasures.get_facts(record.key)

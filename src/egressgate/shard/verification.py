@@ -3,16 +3,20 @@
 After a reboot, or with an old, empty or damaged disk, a replica may lack what it has acknowledged. If it
 counted, it and a lagging peer would form a majority without those leaves. So it catches up in three steps:
 
-1. Every peer takes note of its new incarnation, and stops counting its earlier answers. Each majority that
+1. Every source takes note of its new incarnation, and stops counting its earlier answers. Each majority that
    included the old incarnation is then complete, so another of its members holds the leaves.
-2. Only then, every peer lists its heads.
-3. The replica is verified for a key once it has agreed on it with each peer that listed other heads.
+2. Only then, every source lists its heads.
+3. The replica is verified for a key once it has agreed on it with each source that listed other heads.
+
+The *sources* are all peers, or the included ones while some are excluded. `membership.py` selects them.
 
 A replica that finds a damaged record still knows its former state. Once it has regained that from any peer,
 it again holds all that it has acknowledged, and needs none of these steps.
 """
 
 from collections.abc import Collection
+
+from egressgate.shard.membership import ShardMembership
 
 
 class Verification:
@@ -24,25 +28,60 @@ class Verification:
         self.unnotified_ids = set(peer_ids)
         self.diverged_keys: set[str] = set()  # Those whose catch-up met a conflicting branch.
         self.has_recorded_loss = False  # See `LossRecord`.
+        self.source_ids: frozenset[int] | None = None
+        self.plan_count = 0  # A listing counts only for the sources under which it began.
+        self.uncovered_keys: frozenset[str] = frozenset()  # Those that the sources cannot verify.
+        # The sources' view, whose record this replica has lost. It stores that again before it counts.
+        self.adopted_view: ShardMembership | None = None
         self._unverified_ids: set[int] = set()
         self._peer_count = len(peer_ids)
-        self._pending_keys: dict[int, set[str]] = {}  # By the ID of each peer that has listed its heads.
+        self._pending_keys: dict[int, set[str]] = {}  # By the ID of each source that has listed its heads.
 
     def is_verified(self, key: str) -> bool:
         return self.is_complete or (
-            len(self._pending_keys) == self._peer_count
+            self._has_all_listings()
+            and self.adopted_view is None
+            and key not in self.uncovered_keys
             and not any(key in keys for keys in self._pending_keys.values())
         )
 
     def is_caught_up(self) -> bool:
         """Return whether the replica is verified for every key, apart from those that have diverged."""
-        return self.is_complete or (
-            len(self._pending_keys) == self._peer_count
-            and all(keys <= self.diverged_keys for keys in self._pending_keys.values())
-        )
+        return self.is_complete or (self.adopted_view is None and self._has_copied_sources())
+
+    def is_record_due(self) -> bool:
+        return self.adopted_view is not None and self._has_copied_sources()
+
+    def list_unverified_keys(self) -> frozenset[str]:
+        """The replica has all listings."""
+        return frozenset() if self.is_complete else self.uncovered_keys.union(*self._pending_keys.values())
+
+    def needs_sources(self, answering_ids: Collection[int]) -> bool:
+        """Return whether it has no sources, or other ones could verify more than the present ones."""
+        if self.is_complete:
+            return False
+        if self.source_ids is None or self.uncovered_keys:
+            return True
+        return not self.is_caught_up() and not self.source_ids.issubset(answering_ids)
+
+    def set_sources(
+        self,
+        source_ids: frozenset[int],
+        uncovered_keys: Collection[str],
+        *,
+        adopted_view: ShardMembership | None,
+    ) -> None:
+        self.source_ids, self.adopted_view = source_ids, adopted_view
+        self.uncovered_keys = frozenset(uncovered_keys)
+        self.plan_count += 1
+        self._pending_keys.clear()
+
+    def finish_adoption(self) -> None:
+        self.adopted_view = None
+        self._update_completion()
 
     def needs_listing(self, peer_id: int) -> bool:
-        return not (self.is_complete or self.unnotified_ids or peer_id in self._pending_keys)
+        return self._lacks_listing(peer_id) and self.unnotified_ids.isdisjoint(self.source_ids or ())
 
     def record_unverified_peer(self, peer_id: int) -> bool:
         """Return whether a majority has been unverified during this replica's catch-up."""
@@ -60,6 +99,19 @@ class Verification:
             self._pending_keys[peer_id].discard(key)
             self._update_completion()
 
+    def _lacks_listing(self, peer_id: int) -> bool:
+        return (
+            not self.is_complete and peer_id in (self.source_ids or ()) and peer_id not in self._pending_keys
+        )
+
+    def _has_all_listings(self) -> bool:
+        return self._pending_keys.keys() == self.source_ids
+
+    def _has_copied_sources(self) -> bool:
+        return self._has_all_listings() and all(
+            keys <= self.diverged_keys for keys in self._pending_keys.values()
+        )
+
     def _update_completion(self) -> None:
-        if len(self._pending_keys) == self._peer_count and not any(self._pending_keys.values()):
+        if self._has_all_listings() and self.adopted_view is None and not self.list_unverified_keys():
             self.is_complete = True

@@ -101,9 +101,11 @@ def _finish_branch(log: SiteLogBuilder, checkpoints: dict[int, tuple[bytes, Rost
 
 
 def create_shard(
-    member_id: int, member_count: int, environment: Environment, peers: PeerNetwork
+    member_id: int, member_count: int, environment: Environment, peers: PeerNetwork, **options: Any
 ) -> ShardService:
-    settings = ShardSettings(member_id, member_count, "shard-0", SHARD_KEY, VENDOR_KEY.verifier.encode())
+    settings = ShardSettings(
+        member_id, member_count, "shard-0", SHARD_KEY, VENDOR_KEY.verifier.encode(), **options
+    )
     return ShardService(settings, environment, peers)
 
 
@@ -115,11 +117,17 @@ def create_shard_domain(hosts: list[Host], weight: float = 1.0) -> FaultDomain:
 
 
 class SimulatedShard:
-    def __init__(self, seed: int, member_count: int) -> None:
+    def __init__(self, seed: int, member_count: int, **options: Any) -> None:
+        """`options` are fields of `ShardSettings`."""
         self.world = World(seed, START_TIME_SECONDS)
         self.names = [f"shard-{member_id}" for member_id in range(member_count)]
         self.hosts = [
-            Host(self.world, name, functools.partial(create_shard, member_id, member_count), self.names)
+            Host(
+                self.world,
+                name,
+                functools.partial(create_shard, member_id, member_count, **options),
+                self.names,
+            )
             for member_id, name in enumerate(self.names)
         ]
         self._random = self.world.create_generator()

@@ -80,13 +80,13 @@ async def confirm_with_stale_chain(
 
 
 def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
-    verification._peer_count = 1
+    verification.source_ids = frozenset({peer_id})
     verification._pending_keys.clear()
     _record_listing(verification, peer_id, keys)
 
 
 def list_without_barrier(verification: Verification, peer_id: int) -> bool:
-    return not (verification.is_complete or peer_id in verification._pending_keys)
+    return verification._lacks_listing(peer_id)
 
 
 MUTATIONS.add_mutation("shard-write-without-majority", (ShardReplica, "confirm_state", write_alone))

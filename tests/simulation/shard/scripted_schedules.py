@@ -6,7 +6,14 @@ from collections.abc import Callable
 
 from egressgate.api.shard import READ_MIRROR_HEAD
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.shard.peer_messages import ChangesRequest, Offer, PeerReply, PeerRequest, Restart
+from egressgate.shard.peer_messages import (
+    MEMBER_STATE_REQUEST,
+    ChangesRequest,
+    Offer,
+    PeerReply,
+    PeerRequest,
+    Restart,
+)
 from egressgate.shard.peers import Peer
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -15,7 +22,7 @@ from tests.simulation.shard.fleet import Branch, SimulatedShard, build_branches
 from tests.simulation.system.checks import require
 
 
-def _hold_requests(
+def hold_requests(
     shard: SimulatedShard, member_id: int, is_held: Callable[[int, PeerRequest], bool]
 ) -> Callable[[], None]:
     """Delay the member's matching requests, as a network can. Return the function that delivers them."""
@@ -47,12 +54,16 @@ async def run_answer_from_lost_disk(delayed_type: type[Restart | ChangesRequest]
     await shard.start_hosts()
     hosts, network = shard.hosts, shard.world.network
     for member_id in (3, 4):
-        _hold_requests(shard, member_id, lambda _, request: isinstance(request, Offer))
-    deliver_offer = _hold_requests(
+        hold_requests(
+            shard,
+            member_id,
+            lambda _, request: isinstance(request, Offer) and request != MEMBER_STATE_REQUEST,
+        )
+    deliver_offer = hold_requests(
         shard, 2, lambda sender_id, request: sender_id == 0 and isinstance(request, Offer)
     )
-    _hold_requests(shard, 0, lambda sender_id, request: isinstance(request, (ChangesRequest, delayed_type)))
-    _hold_requests(shard, 1, lambda _, request: isinstance(request, ChangesRequest))
+    hold_requests(shard, 0, lambda sender_id, request: isinstance(request, (ChangesRequest, delayed_type)))
+    hold_requests(shard, 1, lambda _, request: isinstance(request, ChangesRequest))
     delivery = asyncio.create_task(shard.deliver_range(0, branch, 0, branch.sizes[0]))
     await wait_until(lambda: shard.get_stored_size(1, branch))
     await asyncio.sleep(0.02)
@@ -62,7 +73,7 @@ async def run_answer_from_lost_disk(delayed_type: type[Restart | ChangesRequest]
     hosts[1].start_process()
     await asyncio.sleep(0.3)
     # From here on, member 2 lists nothing more, and it stores and answers the delayed offer.
-    _hold_requests(shard, 2, lambda _, request: isinstance(request, ChangesRequest))
+    hold_requests(shard, 2, lambda _, request: isinstance(request, ChangesRequest))
     deliver_offer()
     with contextlib.suppress(UnavailableError):
         receipted_size = (await delivery).size
@@ -83,7 +94,7 @@ async def _leave_member_behind(shard: SimulatedShard, branch: Branch) -> None:
     """Deliver the whole branch to members 0 and 1 of three. Member 2 never learns of it by itself."""
     await shard.start_hosts()
     for member_id in (0, 1):
-        _hold_requests(
+        hold_requests(
             shard, member_id, lambda sender_id, request: sender_id == 2 and not isinstance(request, Offer)
         )
     shard.world.network.block_links(shard.names[2:], shard.names)
@@ -96,7 +107,9 @@ async def run_empty_disk_beside_lagging_member() -> None:
     await _leave_member_behind(shard, branch)
     shard.hosts[1].restore_backup(EMPTY_BACKUP)
     shard.world.network.heal_links()
-    _hold_requests(shard, 0, lambda _, request: not isinstance(request, Restart))
+    hold_requests(
+        shard, 0, lambda _, request: not isinstance(request, Restart) and request != MEMBER_STATE_REQUEST
+    )
     shard.hosts[1].start_process()
     await asyncio.sleep(10)
     with contextlib.suppress(UnavailableError):
@@ -122,7 +135,7 @@ async def run_receipted_branch_beside_minority_branch() -> None:
         await shard.deliver_range(0, fork, 0, fork.sizes[3])
     await shard.deliver_range(1, branch, 0, branch.sizes[3])
     shard.hosts[2].process.pause()
-    _hold_requests(shard, 1, lambda _, request: isinstance(request, ChangesRequest))
+    hold_requests(shard, 1, lambda _, request: isinstance(request, ChangesRequest))
     shard.world.network.heal_links()
     for _ in range(2):
         with contextlib.suppress(UnavailableError):
