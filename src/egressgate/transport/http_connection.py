@@ -16,15 +16,19 @@ from egressgate.transport.loss_detector import LossDetector
 from egressgate.transport.resolver import SocketAddress
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
+    TransferState,
     discard_stale_rate,
     discard_unsent_data,
     enable_pacing,
     read_transfer_state,
 )
-from egressgate.transport.timing import MIN_BYTES_PER_SECOND
+from egressgate.transport.startup_pacer import pace_startup
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND, STALE_RATE_SECONDS
 from egressgate.transport.tls import get_peer_identity
 
 MAX_REPLY_BYTES = 128 << 20
+# Beyond this share of an exchange's bytes, a second of silence may only be lost retransmissions.
+MAX_RETRANSMITTED_FRACTION = 0.2
 
 
 class ClientConnection(MessageReader[HttpResponseParser]):
@@ -46,6 +50,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         self._response_headers: dict[str, str] | None = None
         self._is_deferred = self._expects_heartbeats = self._is_paced = False
         self._send_time = self._heartbeat_deadline = 0.0  # In loop time.
+        self._upload_end_time = -math.inf  # Of the last exchange with a large body; infinity during one.
 
     @cached_property
     def server_identity(self) -> PeerIdentity | None:
@@ -62,6 +67,9 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         write_message(self.transport, head, body)  # Under BBR, this would not restart the window.
         if len(body) >= CHUNK_SIZE_BYTES:
             self._is_paced = enable_pacing(self.detector.socket)
+            if self._is_paced and self._send_time >= self._upload_end_time + STALE_RATE_SECONDS:
+                pace_startup(self.detector.socket)
+            self._upload_end_time = math.inf
         return response
 
     def get_wait_start_time(self) -> float:
@@ -78,11 +86,15 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         """Return a reader of the progress of the exchange that starts now."""
         loop, tcp_socket = asyncio.get_running_loop(), self.detector.socket
         send_time, start = loop.time(), read_transfer_state(tcp_socket)
+        last_advance = start  # Retransmissions to a dead server say nothing about the link.
 
         def read_progress() -> RequestProgress:
+            nonlocal last_advance
             if self._exchange is None or self.transport.is_closing():
                 return RequestProgress(send_time)
             now, state = loop.time(), read_transfer_state(tcp_socket)
+            if state.acknowledged_bytes > last_advance.acknowledged_bytes:
+                last_advance = state
             moved_bytes = state.acknowledged_bytes - start.acknowledged_bytes
             moved_bytes += state.received_bytes - start.received_bytes
             active_seconds = max(0.0, now - state.idle_seconds - send_time)
@@ -93,6 +105,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
                 is_acknowledged=None if is_acknowledged and has_proxy else is_acknowledged,
                 heartbeat_seconds=max(0.0, self._heartbeat_deadline - send_time),
                 loss_time=self.detector.get_loss_time(state, send_time, now),
+                is_lossy=_is_lossy(start, last_advance),
             )
 
         return read_progress
@@ -175,6 +188,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
             return
         (response, timer), self._exchange = self._exchange, None
         timer.cancel()
+        self._upload_end_time = min(self._upload_end_time, asyncio.get_running_loop().time())
         self.detector.stop_probes()
         if response.cancelled():
             return
@@ -182,6 +196,12 @@ class ClientConnection(MessageReader[HttpResponseParser]):
             response.set_result(outcome)
         else:
             response.set_exception(outcome)
+
+
+def _is_lossy(start: TransferState, end: TransferState) -> bool:
+    retransmitted_bytes = end.retransmitted_bytes - start.retransmitted_bytes
+    sent_bytes = max(end.sent_bytes - start.sent_bytes, CHUNK_SIZE_BYTES)  # One lost flight proves nothing.
+    return retransmitted_bytes > MAX_RETRANSMITTED_FRACTION * sent_bytes
 
 
 class TunnelConnection(ClientConnection):

@@ -92,6 +92,7 @@ class RequestProgress(NamedTuple):
     heartbeat_seconds: float = 0.0
     # When the connection counts as lost, unless the server's kernel acknowledges a packet first.
     loss_time: float = math.inf
+    is_lossy: bool = False  # Many of its packets have been retransmitted.
 
 
 @dataclass(slots=True)

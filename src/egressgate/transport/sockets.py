@@ -26,10 +26,11 @@ KEEPALIVE_PROBE_COUNT = 3
 # Below this round trip a loss costs little, and the timers of pacing would only cost CPU time.
 MIN_PACED_ROUND_TRIP_SECONDS = 0.005
 SO_MAX_PACING_RATE = 47  # Linux's option, which Python does not name.
+UNLIMITED_BYTES_PER_SECOND = 2**31 - 1  # Any finite maximum rate makes the kernel pace.
 _ALGORITHM_NAME_BYTES = 16  # Linux's TCP_CA_NAME_MAX.
 # Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked,
-# bytes_received, segs_in, min_rtt and busy_time.
-_TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI16xQ")
+# bytes_received, segs_in, min_rtt, delivery_rate, busy_time, bytes_sent and bytes_retrans.
+_TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI8xQQ24xQQ")
 
 # A transport can lose its socket before it tells its protocol. So the functions for an established connection
 # accept None and a closed socket, and leave it to the transport to report the failure.
@@ -152,6 +153,9 @@ class TransferState(NamedTuple):
     min_round_trip_seconds: float
     received_segment_count: int
     data_silence_seconds: float  # Since data last arrived. A hung process's kernel still acknowledges.
+    delivery_rate: int = 0  # In bytes a second, over the last round trip.
+    sent_bytes: int = 0  # With the retransmitted ones.
+    retransmitted_bytes: int = 0
 
 
 def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
@@ -159,9 +163,10 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
     if tcp_socket is not None:
         with contextlib.suppress(OSError, ValueError):
             info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRANSFER_INFO.size)
-    segment_count, sent_ms, received_ms, acknowledged_ms, round_trip_us, *counts, busy_us = (
-        _TRANSFER_INFO.unpack(info.ljust(_TRANSFER_INFO.size, b"\0"))
+    segment_count, sent_ms, received_ms, acknowledged_ms, round_trip_us, *counts = _TRANSFER_INFO.unpack(
+        info.ljust(_TRANSFER_INFO.size, b"\0")
     )
+    delivery_rate, busy_us, sent_bytes, retransmitted_bytes = counts[4:]
     return TransferState(
         counts[0],
         counts[1],
@@ -174,21 +179,29 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
         min_round_trip_seconds=min(counts[3], round_trip_us) / 1e6,  # It is 2^32 - 1 without a sample.
         received_segment_count=counts[2],
         data_silence_seconds=received_ms / 1e3 if info else math.inf,
+        delivery_rate=delivery_rate,
+        sent_bytes=sent_bytes,
+        retransmitted_bytes=retransmitted_bytes,
     )
 
 
 def enable_pacing(tcp_socket: ConnectionSocket, min_bbr_round_trip_seconds: float = 0.0) -> bool:
     """Prepare a connection for large bodies if it is distant, and return that. See journal/uplink.md.
 
-    A body would otherwise leave as one burst, which overflows a slow link's queue. Any finite maximum rate
-    makes the kernel pace. BBR also keeps its rate under loss, but a host may not allow it.
+    A body would otherwise leave as one burst, which overflows a slow link's queue. BBR also keeps its rate
+    under loss, but a host may not allow it.
     """
     round_trip_seconds = read_transfer_state(tcp_socket).min_round_trip_seconds
     if is_distant := round_trip_seconds >= MIN_PACED_ROUND_TRIP_SECONDS:
         if round_trip_seconds >= min_bbr_round_trip_seconds:
             set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
-        set_socket_option(tcp_socket, socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2**31 - 1)
+        limit_pacing_rate(tcp_socket, UNLIMITED_BYTES_PER_SECOND)
     return is_distant
+
+
+def limit_pacing_rate(tcp_socket: ConnectionSocket, bytes_per_second: float) -> None:
+    rate = int(min(bytes_per_second, UNLIMITED_BYTES_PER_SECOND))
+    set_socket_option(tcp_socket, socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
 
 
 def discard_stale_rate(tcp_socket: socket.socket) -> None:

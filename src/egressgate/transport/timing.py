@@ -12,9 +12,10 @@ LIVE_SERVER_OVERDUE_SECONDS = 3.0
 # the previous one's latency. A new connection takes eight round trips where a used one takes one.
 CHUNK_LATENCY_FACTOR = 10
 # That time is between these. The second is twice the time for which a transfer sizes its requests.
-# The first also postpones the loss of a silent connection, so that TCP's own retransmission comes first.
 MIN_CHUNK_OVERDUE_SECONDS = 1.0
 MAX_CHUNK_OVERDUE_SECONDS = 6.0
+# A silent connection with chunks is lost this much later than another, so TCP's retransmission comes first.
+CHUNK_LOSS_DELAY_SECONDS = 0.5
 # Without a previous request, its bytes add their time at this rate: two requests that share 1 Mbit/s.
 MIN_CHUNK_BYTES_PER_SECOND = 62.5e3
 # A proxy that has opened a tunnel late postpones hedges by at most this. The cause may have been an outage.
@@ -75,6 +76,11 @@ PEER_TIMEOUT_SECONDS = 3
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 # After this idle time, a connection's next upload measures the path again. No pause within one is as long.
 STALE_RATE_SECONDS = 5.0
+# An upload's start reads its round trip this often, and slows down if that exceeds the least by the second.
+PACING_INTERVAL_SECONDS = 0.05
+MAX_QUEUE_DELAY_SECONDS = 0.03
+# That ends after this time, which covers a slow start at 250 ms, and bounds the cost of a queue that stays.
+PACING_STARTUP_SECONDS = 3.0
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.

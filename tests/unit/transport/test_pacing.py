@@ -1,5 +1,6 @@
 """The kernel paces the large bodies of distant connections."""
 
+import asyncio
 import socket
 from pathlib import Path
 
@@ -7,12 +8,14 @@ import pytest
 import uvloop
 
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.transport import sockets
+from egressgate.transport import sockets, startup_pacer
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.timing import PACING_STARTUP_SECONDS
+from tests.simulation.runtime.loop import run_simulation
 from tests.unit.transport.test_connections import WAIT_TIMEOUT_SECONDS, Organisation, serve_echo
 
 
@@ -65,3 +68,56 @@ def test_idle_connection_leaves_bbr_until_its_next_large_body(
     monkeypatch.setattr(sockets, "MIN_PACED_ROUND_TRIP_SECONDS", 0)
     monkeypatch.setattr(sockets, "STALE_RATE_SECONDS", stale_rate_seconds)
     assert uvloop.run(list_algorithm_names()) == [b"bbr", expected_name, b"bbr"]
+
+
+def build_state(acknowledged_bytes: int, round_trip_seconds: float) -> sockets.TransferState:
+    return sockets.read_transfer_state(None)._replace(
+        acknowledged_bytes=acknowledged_bytes,
+        has_unacknowledged_data=True,
+        round_trip_seconds=round_trip_seconds,
+        min_round_trip_seconds=0.02,
+    )
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_second", "round_trip_seconds", "expected_limit"),
+    [
+        (10_000_000, 0.04, sockets.UNLIMITED_BYTES_PER_SECOND),
+        (10_000_000, 0.06, 9_000_000),
+        (1000, 0.06, startup_pacer.MIN_LIMIT_BYTES_PER_SECOND),
+    ],
+)
+def test_limit_is_below_the_delivery_rate_only_while_there_is_a_queue(
+    bytes_per_second: int, round_trip_seconds: float, expected_limit: float
+) -> None:
+    limit = startup_pacer.PacingLimit()
+    for now in range(3):
+        limit.record_state(build_state(now * bytes_per_second, round_trip_seconds), now)
+    assert limit.bytes_per_second == pytest.approx(expected_limit)
+    limit.record_state(build_state(3 * bytes_per_second, 0.02), 3)
+    assert limit.bytes_per_second >= min(1.09 * expected_limit, sockets.UNLIMITED_BYTES_PER_SECOND)
+
+
+def test_queue_that_stays_limits_only_the_start_of_an_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def read_limits() -> list[int]:
+        limits = []
+        with socket.socket() as tcp_socket:
+            startup_pacer.pace_startup(tcp_socket)
+            for _ in range(2):
+                await asyncio.sleep(0.6 * PACING_STARTUP_SECONDS)
+                limits.append(tcp_socket.getsockopt(socket.SOL_SOCKET, sockets.SO_MAX_PACING_RATE))
+        return limits
+
+    monkeypatch.setattr(startup_pacer, "read_transfer_state", lambda _: build_state(0, 0.5))
+    expected = [startup_pacer.MIN_LIMIT_BYTES_PER_SECOND, sockets.UNLIMITED_BYTES_PER_SECOND]
+    assert run_simulation(read_limits()) == expected
+
+
+def test_transfer_state_has_the_kernels_counts_of_sent_bytes() -> None:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as client,
+    ):
+        client.sendall(bytes(1000))
+        state = sockets.read_transfer_state(client)
+    assert state.sent_bytes - state.retransmitted_bytes == 1000
