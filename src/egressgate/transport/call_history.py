@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 from egressgate.transport.throttling import Throttle
 from egressgate.transport.timing import (
     CHUNK_LATENCY_FACTOR,
+    CHUNK_LOSS_DELAY_SECONDS,
     MAX_CALL_SECONDS,
     MAX_CHUNK_OVERDUE_SECONDS,
     MIN_CHUNK_BYTES_PER_SECOND,
@@ -45,10 +46,10 @@ class ChunkLatency:
         """A request that counted as lost has advanced again, so its link is congested."""
         self._false_loss_time = now
 
-    def get_loss_delay_seconds(self, now: float) -> float:
+    def get_loss_delay_seconds(self, now: float, *, is_lossy: bool) -> float:
         """On a congested link, several of TCP's retransmissions may be lost, and a copy adds to the load."""
-        is_congested = now < self._false_loss_time + MAX_CALL_SECONDS
-        return MAX_CHUNK_OVERDUE_SECONDS if is_congested else MIN_CHUNK_OVERDUE_SECONDS
+        is_congested = is_lossy or now < self._false_loss_time + MAX_CALL_SECONDS
+        return MAX_CHUNK_OVERDUE_SECONDS if is_congested else CHUNK_LOSS_DELAY_SECONDS
 
     def record_reply(self, latency_seconds: float, now: float) -> None:
         self._latency_seconds, self._reply_time = latency_seconds, now

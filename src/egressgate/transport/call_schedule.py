@@ -29,6 +29,7 @@ from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, C
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import (
+    CHUNK_LOSS_DELAY_SECONDS,
     HANDSHAKE_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
     MAX_HOST_LAG_SECONDS,
@@ -56,7 +57,7 @@ class ScheduledAttempt(Generic[Target]):
     needs_new_connection: bool  # Its path was silent, or another was, so its old connections may be dead.
     backoff_seconds: float = 0.0  # Extends the delay of a hedge.
     min_loss_time: float = -math.inf  # Spaces the hedges on a path that is known to be lost.
-    min_loss_delay_seconds: float = 0.0  # From the loss time that its connection reports.
+    loss_delay_seconds: float = 0.0  # With chunks: from the loss time that its connection reports.
     lost_transfer_seconds: float = math.inf  # Its progress when it last became lost.
     is_overdue: bool = False
     has_connected: bool = False
@@ -69,8 +70,17 @@ class ScheduledAttempt(Generic[Target]):
             return math.inf
         # A long transfer outlasts a few retransmissions.
         delay_seconds = min(self.progress.transfer_seconds, LIVE_SERVER_OVERDUE_SECONDS)
-        loss_time = self.progress.loss_time + max(delay_seconds, self.min_loss_delay_seconds)
+        loss_time = self.progress.loss_time + (self.loss_delay_seconds or delay_seconds)
         return max(loss_time, self.min_loss_time)
+
+    def has_proved_connection(self) -> bool:
+        """Return whether its silence leaves the idle connections to other servers unsuspected.
+
+        A firewall forgets only idle connections, so neither a slow server nor a loss in mid-transfer counts.
+        """
+        if (progress := self.progress) is None:
+            return False
+        return bool(progress.is_acknowledged or (self.loss_delay_seconds and progress.transfer_seconds))
 
     def may_have_arrived(self) -> bool:
         return self.has_connected or self.progress is None
@@ -184,6 +194,8 @@ class CallSchedule(Generic[Target]):
                 attempt.get_repeat_time(),
                 loss_time if loss_time < math.inf else now + MIN_OVERDUE_SECONDS,
             )
+            if attempt.loss_delay_seconds > CHUNK_LOSS_DELAY_SECONDS:  # Its link may recover meanwhile.
+                times.append(now + CHUNK_LOSS_DELAY_SECONDS)
         return min((time for time in times if time > now), default=math.inf)
 
     def get_last_loss_time(self) -> float:
@@ -309,7 +321,9 @@ class CallSchedule(Generic[Target]):
         transfer_seconds = attempt.progress.transfer_seconds if attempt.progress else 0.0
         if transfer_seconds > attempt.lost_transfer_seconds:
             latency.record_false_loss(now)
-        attempt.min_loss_delay_seconds = min(self._chunk_seconds, latency.get_loss_delay_seconds(now))
+        is_lossy = attempt.progress is not None and attempt.progress.is_lossy
+        delay_seconds = latency.get_loss_delay_seconds(now, is_lossy=is_lossy)
+        attempt.loss_delay_seconds = min(self._chunk_seconds, delay_seconds)
         attempt.lost_transfer_seconds = transfer_seconds if attempt.get_loss_time() <= now else math.inf
 
     def _update_progress_end_time(self, now: float) -> None:
@@ -400,11 +414,9 @@ class CallSchedule(Generic[Target]):
         is_hedge = is_stalled and candidate not in self._ended_candidates
         self._ended_candidates.discard(candidate)
         self._history.hedge_count += is_hedge
-        # A leader that is only slow says nothing against the open connections to its followers.
-        may_reuse_connection = self._fan_out == "leader" and all(
-            each.candidate != candidate and each.progress and each.progress.is_acknowledged
-            for each in overdue_attempts
-        )
+        may_reuse_connection = (
+            self._fan_out == "leader" or (self._is_raced and bool(overdue_attempts))
+        ) and all(each.candidate != candidate and each.has_proved_connection() for each in overdue_attempts)
         attempt = ScheduledAttempt(candidate, now, is_hedge and not may_reuse_connection)
         if is_stalled:
             jitter_factor = self._history.random.uniform(0.5, 1)
@@ -418,12 +430,11 @@ class CallSchedule(Generic[Target]):
                 max(loss_seconds, self._queue_seconds), LIVE_SERVER_OVERDUE_SECONDS
             )
         if self._chunk_seconds:
-            attempt.min_loss_delay_seconds = min(self._chunk_seconds, MIN_CHUNK_OVERDUE_SECONDS)
+            attempt.loss_delay_seconds = min(self._chunk_seconds, CHUNK_LOSS_DELAY_SECONDS)
             # A relay reports a loss without its time.
             is_direct = candidate.via is None
-            attempt.min_loss_time = now + (
-                attempt.min_loss_delay_seconds if is_direct else self._chunk_seconds
-            )
+            max_seconds = MIN_CHUNK_OVERDUE_SECONDS if is_direct else math.inf
+            attempt.min_loss_time = now + min(self._chunk_seconds, max_seconds)
         self.running.append(attempt)
         return attempt
 

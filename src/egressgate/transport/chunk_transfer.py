@@ -234,7 +234,9 @@ class _Transfer:
     def _advance_race(self, race: ReplicaRace, now: float) -> None:
         race.read_progress(now)
         routes = race.list_overtaken_routes(now)
-        for task in [task for task, request in self._requests.items() if request.route in routes]:
+        for task, request in [each for each in self._requests.items() if each[1].route in routes]:
+            if race.is_blocked(request.route, now):
+                self._window.record_stall(len(request.chunks))
             self._cancel_request(task)
         unsent_count, chunks_per_second = self._count_unsent_chunks(), self._window.chunks_per_second
         if not race.needs_trial(unsent_count / (chunks_per_second or 1), now):

@@ -21,7 +21,11 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
 from egressgate.transport import heartbeats
-from egressgate.transport.deferred_response import DeferredResponse, compute_heartbeat_interval
+from egressgate.transport.deferred_response import (
+    MIN_INTERVAL_SECONDS,
+    DeferredResponse,
+    compute_heartbeat_interval,
+)
 from egressgate.transport.error_body import OverloadedError, encode_error, encode_exception
 from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
@@ -274,6 +278,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
                 deadline = uploads.answer_time + interval_seconds
             if server.loop.time() < deadline:
                 self._defer_response().send_heartbeat(2 * interval_seconds)
+            elif self.has_request and self._deferred is None:  # Behind a proxy, only this shows the arrival.
+                self._defer_response().send_heartbeat(MIN_INTERVAL_SECONDS)
             self._start_upload_timer(interval_seconds)
         elif self in uploads.waiting:
             self._has_skipped_admission = True

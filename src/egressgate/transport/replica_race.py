@@ -10,6 +10,7 @@ A request's time cannot tell a slow replica from a slow uplink or an overloaded 
 4. A request is cancelled and repeated only once another has proved `REPEAT_FACTOR` times as fast again.
 5. Once a connection has recovered from a lasting loss of packets, times mostly show chance. A move or a
    repeat then needs `CONGESTION_FACTOR` times the proof, and a request is stalled that much later.
+   The same holds for a request while many of its packets are retransmitted.
 """
 
 import math
@@ -52,6 +53,8 @@ class _RunningRequest:
     transfer_seconds: float = 0.0
     has_trial: bool = False
     is_losing_packets: bool = False
+    is_lossy: bool = False
+    has_arrived: bool = False  # A heartbeat has shown that it has reached its replica.
 
 
 class _Sample(NamedTuple):
@@ -125,11 +128,13 @@ class ReplicaRace:
                 self.transfer_time = now
                 if request.is_losing_packets:
                     self._proof_factor = CONGESTION_FACTOR
+            request.is_lossy, request.has_arrived = progress.is_lossy, progress.heartbeat_seconds > 0
             request.is_losing_packets = progress.loss_time + MIN_CHUNK_OVERDUE_SECONDS / 2 <= now
             if progress.transfer_seconds > request.transfer_seconds:
                 request.transfer_seconds = progress.transfer_seconds
                 request.activity_time = max(request.activity_time, now)
-            if progress.is_acknowledged is None:  # A proxy acknowledges bytes before it has forwarded them.
+            # A proxy acknowledges bytes before it has forwarded them.
+            if progress.is_acknowledged is None and not request.has_arrived:
                 forwarded_time = progress.send_time + route.size_bytes / MIN_CHUNK_BYTES_PER_SECOND
                 request.activity_time = max(request.activity_time, min(now, forwarded_time))
             request.activity_time = max(
@@ -166,11 +171,15 @@ class ReplicaRace:
                     self._prefer_url(url)
         return routes
 
+    def is_blocked(self, route: RangeRoute, now: float) -> bool:
+        """Return whether a request is suspect, and no replica has shown that it has its body."""
+        return self._is_suspect(route, now) and not self._requests[route].has_arrived
+
     def _find_faster_url(self, route: RangeRoute, now: float) -> str | None:
         request = self._requests[route]
         # A stalled request needs less proof, so the sample's start-up time is not multiplied.
         round_trip_count = _NEW_CONNECTION_ROUND_TRIP_COUNT if self._is_stalled(route, now) else 0
-        factor = REPEAT_FACTOR * self._proof_factor * self._count_rivals()
+        factor = REPEAT_FACTOR * self._get_proof_factor(route) * self._count_rivals()
         has_left = route.is_raced and route.url == route.urls[0] != self._urls[0]
         delay_seconds = 0.0 if has_left and not round_trip_count else self._min_delay_seconds
         for url, sample in self._samples.items():
@@ -201,11 +210,20 @@ class ReplicaRace:
 
     def _is_stalled(self, route: RangeRoute, now: float) -> bool:
         silence_seconds = now - self._requests[route].activity_time
-        return silence_seconds > self._proof_factor * MIN_CHUNK_OVERDUE_SECONDS + 2 * self._round_trip_seconds
+        max_seconds = self._get_proof_factor(route) * MIN_CHUNK_OVERDUE_SECONDS
+        return silence_seconds > max_seconds + 2 * self._round_trip_seconds
 
     def _is_suspect(self, route: RangeRoute, now: float) -> bool:
-        is_late = now > self._requests[route].start_time + self._proof_factor * MAX_CHUNK_OVERDUE_SECONDS
+        """A small request is late early, despite its heartbeats, because its trial costs little."""
+        max_seconds = min(
+            2 * self._min_delay_seconds + route.size_bytes / MIN_CHUNK_BYTES_PER_SECOND,
+            MAX_CHUNK_OVERDUE_SECONDS,
+        )
+        is_late = now > self._requests[route].start_time + self._get_proof_factor(route) * max_seconds
         return is_late or self._is_stalled(route, now)
+
+    def _get_proof_factor(self, route: RangeRoute) -> int:
+        return CONGESTION_FACTOR if self._requests[route].is_lossy else self._proof_factor
 
     def _prefer_url(self, url: str) -> None:
         """The replica that the upload leaves comes last."""

@@ -65,6 +65,11 @@ class TransferWindow:
     def record_failure(self, range_length: int) -> None:
         self._discard_measurements()
 
+    def record_stall(self, range_length: int) -> None:
+        """A range never reached its replica, but a shorter one passed. A proxy may hold large bodies."""
+        if range_length > PROXY_RANGE_LENGTH:
+            TransferWindow.record_refusal(self, range_length)
+
     def record_refusal(self, range_length: int) -> None:
         """A proxy has refused a range of `range_length` chunks, which exceeds 1, as too large."""
         accepted_length = PROXY_RANGE_LENGTH if range_length > PROXY_RANGE_LENGTH else range_length // 2
@@ -180,6 +185,10 @@ class DeliveryWindow(TransferWindow):
         if range_length:
             self._path.initial_chunk_count = INITIAL_REQUEST_COUNT
             self._path.has_lost_large_range |= range_length > PROXY_RANGE_LENGTH
+
+    def record_stall(self, range_length: int) -> None:
+        super().record_stall(range_length)
+        self._path.has_lost_large_range |= range_length > PROXY_RANGE_LENGTH
 
     def record_refusal(self, range_length: int) -> None:
         super().record_refusal(range_length)

@@ -283,3 +283,42 @@ def test_next_upload_does_not_start_at_the_replica_that_the_last_one_left():
     shard.upload_files(1)
     shard.upload_files(1)
     assert [url for url, _, _ in shard.requests] == [URLS[1]]
+
+
+class HoldingShard(Shard):
+    """The first replica reads each body, and then sends heartbeats for `heartbeat_seconds` but no reply."""
+
+    def __init__(self, heartbeat_seconds, is_acknowledged):
+        super().__init__()
+        self._progress = RequestProgress(0, 0.01, "", False, is_acknowledged, heartbeat_seconds)
+        self.size_bytes = ADAPTER_CHUNK_COUNT * CHUNK_SIZE_BYTES
+
+    async def _transfer_body(self, route, size_bytes):
+        route.size_bytes, route.monitor.read_progress = self.size_bytes, lambda: self._progress
+        await asyncio.sleep(3600 if route.url == URLS[0] else 0)
+
+
+def test_adapter_behind_a_proxy_leaves_a_hung_replica_that_has_reported_its_arrival():
+    assert HoldingShard(0.6, is_acknowledged=None).upload_files(ADAPTER_CHUNK_COUNT) < 2
+
+
+def test_small_file_leaves_a_slow_replica_despite_its_heartbeats():
+    shard = HoldingShard(3600, is_acknowledged=True)
+    shard.size_bytes = ProxiedShard.BODY_SIZE_BYTES
+    assert shard.upload_files(1) < 2
+
+
+class StallingProxyShard(Shard):
+    """A proxy holds each large body, without a reply or a reset."""
+
+    async def _transfer_body(self, route, size_bytes):
+        if size_bytes > PROXY_RANGE_LENGTH * CHUNK_SIZE_BYTES:
+            await asyncio.sleep(3600)
+        await super()._transfer_body(route, size_bytes)
+
+
+@pytest.mark.parametrize("chunk_count", [ADAPTER_CHUNK_COUNT, LLM_CHUNK_COUNT])
+def test_proxy_that_stalls_large_bodies_delays_only_the_first_two_nights(chunk_count):
+    shard, healthy_seconds = StallingProxyShard(), Shard().upload_files(chunk_count)
+    delays_seconds = [shard.upload_files(chunk_count) - healthy_seconds for _ in range(3)]
+    assert max(delays_seconds) < 2 and delays_seconds[-1] < 0.5

@@ -48,8 +48,9 @@ def test_call_with_an_adapter_outlasts_its_transfer_on_a_very_slow_link():
 def start_call(history, now):
     """Return a function that reports the first attempt's progress, and returns the number of attempts."""
 
-    def report_progress(time, transfer_seconds, loss_time):
-        schedule.record_progress(attempt, RequestProgress(now, transfer_seconds, loss_time=loss_time))
+    def report_progress(time, transfer_seconds, loss_time, is_lossy=False):
+        progress = RequestProgress(now, transfer_seconds, loss_time=loss_time, is_lossy=is_lossy)
+        schedule.record_progress(attempt, progress)
         schedule.mark_overdue_attempts(time, is_stall_confirmed=True)
         schedule.start_due_attempts(time)
         return len(schedule.running)
@@ -89,3 +90,28 @@ def test_range_that_has_recovered_from_lost_packets_is_not_repeated_after_a_luck
     race.read_progress(2)
     race.record_reply(trial, 2.5)
     assert (race.list_overtaken_routes(5) == [route]) == is_repeated
+
+
+@pytest.mark.parametrize(("is_lossy", "expected_count"), [(True, 1), (False, 2)])
+def test_range_that_falls_silent_in_mid_transfer_is_repeated_soon_unless_its_link_is_lossy(
+    is_lossy, expected_count
+):
+    report_progress = start_call(CallHistory(random.Random(0)), 0)
+    assert report_progress(2.9, 2.0, 2.6, is_lossy) == 1
+    assert report_progress(3.2, 2.0, 2.6, is_lossy) == expected_count
+
+
+@pytest.mark.parametrize(("transfer_seconds", "needs_new_connection"), [(0.0, True), (1.0, False)])
+def test_range_that_is_lost_in_mid_transfer_moves_to_an_open_connection(
+    transfer_seconds, needs_new_connection
+):
+    candidates = list(map(Candidate, URLS))
+    schedule = CallSchedule(
+        CallHistory(random.Random(0)), candidates, math.inf, chunk_seconds=6, is_raced=True
+    )
+    (attempt,) = schedule.start_due_attempts(0)
+    progress = RequestProgress(0, transfer_seconds, is_acknowledged=False, loss_time=1.2)
+    schedule.record_progress(attempt, progress)
+    schedule.mark_overdue_attempts(3, is_stall_confirmed=True)
+    (repeat,) = schedule.start_due_attempts(3)
+    assert (repeat.candidate, repeat.needs_new_connection) == (candidates[1], needs_new_connection)
