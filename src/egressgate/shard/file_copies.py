@@ -20,7 +20,7 @@ from egressgate.shard.pending_forwards import PendingForwards
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.quota import SiteQuota
 from egressgate.shard.segments import LoggedFile
-from egressgate.shard.timing import COPY_WAIT_SECONDS
+from egressgate.shard.timing import COPY_WAIT_SECONDS, RANGE_TIMEOUT_SECONDS
 
 MAX_CONCURRENT_FILE_COUNT = 16
 
@@ -134,7 +134,7 @@ class FileCopier:
             # A forward ends within its timeout, and an upload that adds no chunk expires.
             while files := self._list_missing_files(key, copy):
                 self._require_space(key, files[0][0])
-                forwarded = await self._fetch_forwarded_positions(key)
+                forwarded = await self._fetch_forwarded_positions(peer, key)
                 for position, file in self._list_missing_files(key, copy):
                     if position not in forwarded:
                         await self._copy_file(peer, key, position, file)
@@ -158,18 +158,27 @@ class FileCopier:
             for file in row.files
         ]
 
-    async def _fetch_forwarded_positions(self, key: str) -> set[Position]:
-        """Return the leaves of which a gate, or a peer that need not be the source, is sending a range."""
-        positions = set(self._forwards.list_uploads(key))
+    async def _fetch_forwarded_positions(self, source: Peer, key: str) -> set[Position]:
+        """Return the leaves of which a gate, or a peer that need not be `source`, is sending a range.
+
+        Nothing could be copied before `source` answers, and its time shows how slow the links are. Another
+        peer may be dead, so it gets only twice that time, and half of `COPY_WAIT_SECONDS`.
+        """
+        positions, loop = set(self._forwards.list_uploads(key)), asyncio.get_running_loop()
 
         async def ask_peer(peer: Peer) -> None:
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                async with asyncio.timeout(COPY_WAIT_SECONDS / 2):
-                    reply: ForwardsReply = await peer.call(ForwardsRequest(key))
-                    positions.update(reply.positions)
+            with contextlib.suppress(UnavailableError):
+                reply: ForwardsReply = await peer.call(ForwardsRequest(key))
+                positions.update(reply.positions)
+            if peer is source and not timeout.expired():
+                timeout.reschedule(loop.time() + 2 * (loop.time() - start_time) + COPY_WAIT_SECONDS / 2)
 
-        peers = self._quorum.group.peers
-        await asyncio.gather(*(ask_peer(peers[member_id]) for member_id in self.list_worker_member_ids()))
+        peers = [self._quorum.group.peers[member_id] for member_id in self.list_worker_member_ids()]
+        start_time = loop.time()
+        with contextlib.suppress(TimeoutError):
+            timeout_seconds = RANGE_TIMEOUT_SECONDS if source in peers else COPY_WAIT_SECONDS / 2
+            async with asyncio.timeout(timeout_seconds) as timeout:
+                await asyncio.gather(*map(ask_peer, peers))
         return positions
 
     async def _copy_file(self, peer: Peer, key: str, position: Position, file: PayloadFile) -> None:

@@ -16,7 +16,7 @@ from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.worker_environment import WorkerEnvironment, WorkerNetwork
 from egressgate.shard.payload_stores import Position
-from egressgate.shard.timing import COPY_WAIT_SECONDS, FORWARD_TIMEOUT_SECONDS
+from egressgate.shard.timing import COPY_WAIT_SECONDS, FORWARD_TIMEOUT_SECONDS, RANGE_TIMEOUT_SECONDS
 from egressgate.shard.worker_calls import REPORT_FORWARDS, ForwardReport
 
 # Both are of one worker's forwards to one member. Further ones queue, so each call is short under any load.
@@ -51,6 +51,7 @@ class _MemberQueue:
     def __init__(self, network: WorkerNetwork) -> None:
         self.lagging: dict[Forward, None] = {}
         self.start_time = 0.0  # Of the latest call.
+        self.acceptance_time = 0.0  # Of the latest forward that the member has accepted.
         self._network = network
         self._queued: collections.deque[Forward] = collections.deque()
         self._calls: dict[Forward, asyncio.Task[None]] = {}
@@ -71,7 +72,7 @@ class _MemberQueue:
         is_accepted = False
         with contextlib.suppress(UnavailableError):
             await self._network.call_bulk(forward.member_id, forward.request, FORWARD_TIMEOUT_SECONDS)
-            is_accepted = True
+            is_accepted, self.acceptance_time = True, asyncio.get_running_loop().time()
         forward.is_accepted.set_result(is_accepted)
         self._active_bytes -= len(forward.request)
         del self._calls[forward]
@@ -108,21 +109,24 @@ class ChunkForwarder:
     ) -> bool:
         """Hold an upload back to the rate of the fastest majority. Return whether that has the range.
 
-        The wait lasts as long as the queues advance, and then `COPY_WAIT_SECONDS` for the range's own calls.
+        An early reply lets the gate outrun the forwards, and then repeat their bytes. So the wait lasts as
+        long as the queues advance, and then `RANGE_TIMEOUT_SECONDS` for the range's own calls. Heartbeats
+        last only while those members accept other ranges, so that the gate tries another replica.
         """
         loop, results = asyncio.get_running_loop(), [forward.is_accepted for forward in forwards]
         while sum(result.result() for result in results if result.done()) < self._needed_count:
-            pending = [forward for forward in forwards if not forward.is_accepted.done()]
+            pending, now = [forward for forward in forwards if not forward.is_accepted.done()], loop.time()
             times = [forward.start_time or self._queues[forward.member_id].start_time for forward in pending]
-            if not pending or loop.time() >= max(times) + COPY_WAIT_SECONDS:
+            if not pending or now >= max(times) + RANGE_TIMEOUT_SECONDS:
                 return False
             finished, _ = await asyncio.wait(
                 [forward.is_accepted for forward in pending],
                 timeout=COPY_WAIT_SECONDS / 2,
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            if not finished and send_heartbeat is not None:
-                send_heartbeat(2 * COPY_WAIT_SECONDS)
+            is_advancing = any(self._queues[forward.member_id].acceptance_time > now for forward in pending)
+            if is_advancing and not finished and send_heartbeat is not None:
+                send_heartbeat(COPY_WAIT_SECONDS)
         return True
 
     def detach_forwards(self, forwards: list[Forward]) -> None:

@@ -7,13 +7,12 @@ import pytest
 
 from egressgate.shard.peer_messages import ForwardsRequest
 from egressgate.shard.peers import Peer
+from tests.simulation.runtime.loop import get_loop_seconds
 from tests.unit.aggregator.vendor import simulate_vendor
 from tests.unit.shard.test_ingest_workers import CHUNK_COUNT, delay_calls_to, deliver_entry, send_range
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/adaptive-upload.md")
 
-
-@pytest.mark.parametrize("delay_seconds", [0.1, pytest.param(0.7, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("delay_seconds", [0.1, 0.7, 2.0])
 def test_replica_does_not_copy_a_file_that_is_being_forwarded_to_it(delay_seconds):
     async def call_after_retransmissions(peer, request):
         await asyncio.sleep(delay_seconds if isinstance(request, ForwardsRequest) else 0)
@@ -33,3 +32,12 @@ def test_replica_does_not_copy_a_file_that_is_being_forwarded_to_it(delay_second
 
     call = Peer.call
     upload_file()
+
+
+@simulate_vendor(site_count=1)
+async def test_range_is_not_acknowledged_before_its_slow_forward_has_arrived(vendor):
+    site, index = await deliver_entry(vendor)
+    with delay_calls_to(0, 3.0):
+        start_seconds = get_loop_seconds()
+        await send_range(vendor, site, index, range(2))
+    assert get_loop_seconds() - start_seconds >= 3.0
