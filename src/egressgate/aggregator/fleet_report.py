@@ -186,11 +186,11 @@ _COLUMNS: dict[str, Callable[[FleetSite], str | None]] = {
     "Releases": lambda site: f"{site.delivered_count}/{site.query_count}",
     "Arrival (UTC)": lambda site: format_time(site.arrival_time),
     "Last delivery (UTC)": lambda site: format_time(site.last_delivery_time),
-    "Log format": lambda site: str(site.log_format) if site.log_format else None,
     "Now": _format_class,
     "Base version": lambda site: None if site.base_version is None else str(site.base_version),
     "Epsilon spent": _format_budget,
     "Runs out": _format_exhaustion,
+    "Log format": lambda site: str(site.log_format) if site.log_format else None,
 }
 
 
