@@ -22,12 +22,16 @@ VARIABLES = {
     "DESTINATION": "proxy",
     "CIDR": "192.0.2.10/32",
     "PORT": "3128",
+    "REPLICAS": "2",
 }
 # The namespace and labels of each pod.
 PODS = {
     "gate": ("site", {"egressgate/group": "acme-gate", "egressgate/role": "gate"}),
     "witness": ("site", {"egressgate/group": "acme-witness", "egressgate/role": "witness"}),
     "releaser": ("site", {"egressgate/role": "releaser"}),
+    "accumulator": ("site", {"egressgate/role": "accumulator"}),
+    "trainer": ("site", {"egressgate/role": "trainer"}),
+    "ingest": ("site", {"egressgate/role": "ingest"}),
     "other": ("site", {}),
     "dns": ("kube-system", {"k8s-app": "kube-dns"}),
     "prometheus": ("monitoring", {}),
@@ -93,6 +97,19 @@ def test_releaser_accepts_only_scrapes_and_reaches_only_the_gate_and_dns() -> No
     assert list_allowed_connections("releaser", "Egress") == {("gate", 7400), ("dns", 53)}
 
 
+def test_accumulator_accepts_only_trainers_and_scrapes_and_reaches_only_the_gate_and_dns() -> None:
+    assert list_allowed_connections("accumulator", "Ingress") == {("trainer", 7400), ("prometheus", 7402)}
+    assert list_allowed_connections("accumulator", "Egress") == {("gate", 7400), ("dns", 53)}
+
+
+def test_ingest_node_has_no_key_or_claim_and_shows_its_metrics_only_to_monitoring() -> None:
+    (deployment,) = render_manifests("Deployment", "ingest.yaml")
+    volumes = deployment["template"]["spec"]["volumes"]
+    assert [volume["name"] for volume in volumes if "emptyDir" not in volume] == ["config", "tls"]
+    expected = {(peer, 7400) for peer in PEERS} | {("prometheus", 7402)}
+    assert list_allowed_connections("ingest", "Ingress") == expected
+
+
 def test_state_directory_of_the_releaser_is_a_writable_claim() -> None:
     (deployment,) = render_manifests("Deployment", "releaser.yaml")
     pod = deployment["template"]["spec"]
@@ -117,7 +134,7 @@ def test_disruption_budget_is_an_integer_minimum() -> None:
     assert budget["minAvailable"] == 2 and "maxUnavailable" not in budget
 
 
-@pytest.mark.parametrize("variable", ["PORT", "MIN_AVAILABLE"])
+@pytest.mark.parametrize("variable", ["PORT", "MIN_AVAILABLE", "REPLICAS"])
 def test_unset_number_is_a_parse_error_and_not_a_permissive_null(variable: str) -> None:
     with pytest.raises((ValueError, IndexError)):
         render_manifests("NetworkPolicy", **{variable: ""})
