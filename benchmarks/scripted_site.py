@@ -177,13 +177,15 @@ class ScriptedSite:
         """Return the shard and the SHA-256 of each adapter."""
         return [(self._chain.enrolment.mirror.shard, file.sha256) for file, _ in self._files.values()]
 
+    def create_file(self, size_bytes: int) -> tuple[PayloadFile, memoryview]:
+        return describe_payload(payload := create_payload(size_bytes)), payload
+
     def _append_adapter(self) -> None:
         log = self._log
         charge = log.ledger.get_schedule().charges[ADAPTER_QUERY_NAME]
         window = START_DATE - datetime.timedelta(days=self._release_count // len(self._queries))
         entry = log.build_release_entry(ADAPTER_QUERY_NAME, window)
-        file = describe_payload(payload := create_payload(charge.payload_size_bytes))
-        self._files[log.ledger.size] = file, payload
+        file, _ = self._files[log.ledger.size] = self.create_file(charge.payload_size_bytes)
         log.append_leaf(entry.build_file_leaf(file))
 
     async def _deliver_files(self, head: shard.MirrorHead) -> shard.MirrorHead:

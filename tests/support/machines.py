@@ -137,7 +137,9 @@ class Balancer:
     failure_status = 502  # For a node to which it cannot connect.
     _reload_signal = signal.SIGHUP
 
-    def __init__(self, cluster: RunningCluster, public_url: str, ingest_node: str = "") -> None:
+    def __init__(
+        self, cluster: RunningCluster, public_url: str, ingest_node: str = "", process_count: int = 1
+    ) -> None:
         """With `ingest_node`, it is the balancer on that node's machine."""
         self._source, self._directory = cluster.directory / "vendor/balancer", cluster.directory / "balancer"
         port = urlsplit(public_url).port
@@ -147,7 +149,7 @@ class Balancer:
             .read_text()
             .replace(f"listen {port} ", f"listen {self._address} ")
             .replace(f"bind :{port} ", f"bind {self._address} ")
-            .replace("worker_processes auto", "worker_processes 1")
+            .replace("worker_processes auto", f"worker_processes {process_count}")
         )
         assert self._address in self.config_text
         (self._source / self.config_name).write_text(self.config_text)

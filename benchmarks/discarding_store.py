@@ -1,0 +1,61 @@
+"""An S3 endpoint that reads every object in full, and keeps only the small ones. It has no disk to fill."""
+
+import contextlib
+import http.server
+import multiprocessing
+from collections.abc import Iterator
+from urllib.parse import urlsplit
+
+from tests.support.object_store import confine_clients
+from tests.support.store_servers import format_minio_url
+
+MAX_KEPT_BYTES = 2**16
+
+
+class _Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    objects: dict[str, bytes] = {}  # noqa: RUF012
+
+    def do_PUT(self) -> None:
+        if (size_bytes := int(self.headers["content-length"])) <= MAX_KEPT_BYTES:
+            self.objects[self.path] = self.rfile.read(size_bytes)
+        else:
+            buffer = memoryview(bytearray(2**20))
+            while size_bytes and (count := self.rfile.readinto(buffer[:size_bytes])):
+                size_bytes -= count
+        self._send_reply(200)
+
+    def do_GET(self) -> None:
+        if "list-type" in urlsplit(self.path).query:
+            return self._send_reply(200, b"<ListBucketResult></ListBucketResult>")
+        return self._send_reply(200 if self.path in self.objects else 404, self.objects.get(self.path, b""))
+
+    def do_DELETE(self) -> None:
+        self._send_reply(204)
+
+    def log_message(self, *_: object) -> None:
+        """Log nothing."""
+
+    def _send_reply(self, status: int, body: bytes = b"") -> None:
+        self.send_response(status)
+        self.send_header("etag", '"0"')
+        self.send_header("last-modified", self.date_time_string())
+        self.send_header("content-length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class _Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 4096
+
+
+@contextlib.contextmanager
+def run_discarding_store() -> Iterator[str]:
+    """Yield its `payload_uri`."""
+    with _Server(("127.0.0.1", 0), _Handler) as server, confine_clients(server.server_port):
+        (process := multiprocessing.Process(target=server.serve_forever, daemon=True)).start()
+        try:
+            yield format_minio_url("bucket/vendor", f"127.0.0.1:{server.server_port}")
+        finally:
+            process.kill()
