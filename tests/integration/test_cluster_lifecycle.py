@@ -100,8 +100,8 @@ def test_down_ends_paused_nodes_and_every_launcher(cluster):
     cluster.signal_node(leader, signal.SIGSTOP)
     wait_until(lambda: cluster.get_node(leader).is_paused)
     assert not read_status(cluster)[leader]["is_leader"]
-    shards = [node.name for node in cluster.nodes if node.role == "aggregator"]
-    worker_count = sum(cluster.read_metrics(name)["workers_configured"] for name in shards)
+    replicas = [node.name for node in cluster.nodes if node.role in ("aggregator", "model-log")]
+    worker_count = sum(cluster.read_metrics(name)["workers_configured"] for name in replicas)
     assert len(list_cluster_processes(cluster.directory)) == len(cluster.nodes) + worker_count + 2
 
     run_cli("cluster", "down", "--dir", cluster.directory)

@@ -17,6 +17,7 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.api.shard import READ_MIRROR_CHUNKS, MirrorChunksRequest
 from egressgate.api.vendor import READ_SITE_CHUNKS, SiteChunksRequest
 from egressgate.audit.config import AuditorConfig
+from egressgate.authorization.read_calls import AUTHORIZE_PULL, SignedRead
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.provisioning import list_topology_nodes
 from egressgate.errors import EgressGateError
@@ -34,7 +35,7 @@ from egressgate.transport.signed import Credentials
 from tests.integration.test_public_url import balancer_type as balancer_type
 from tests.integration.test_public_url import public_url as public_url
 from tests.support.cluster import TODAY, RunningCluster, run_cli, wait_until
-from tests.support.machines import Balancer, MachineCluster, allocate_addresses, provision_machines
+from tests.support.machines import NGINX, Balancer, MachineCluster, allocate_addresses, provision_machines
 from tests.support.object_store import SECRET_KEY
 from tests.support.store_servers import run_minio
 
@@ -58,7 +59,7 @@ def payload_uri(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
 
 @pytest.fixture
 def machines(tmp_path: Path, public_url: str, payload_uri: str) -> Iterator[MachineCluster]:
-    """A running vendor with two ingest nodes, and one site."""
+    """A stopped vendor with two ingest nodes, and one site."""
     with provision_machines(tmp_path, [PLAN], public_url, payload_uri) as cluster:
         addresses = ",".join(address.format_socket(0) for address in allocate_addresses(15, 16))
         assert list(cluster.run_as("operator", "vendor", "add-ingest", addresses)["nodes"]) == [
@@ -68,6 +69,16 @@ def machines(tmp_path: Path, public_url: str, payload_uri: str) -> Iterator[Mach
         for node in list_topology_nodes(load_vendor_record(tmp_path / "vendor").layout)[-2:]:
             cluster.install_node(node)
         yield cluster
+
+
+@pytest.fixture
+def cluster(machines: MachineCluster, public_url: str) -> Iterator[MachineCluster]:
+    """The same, running behind nginx."""
+    if NGINX is None:
+        pytest.skip("nginx is not installed")
+    with Balancer(machines, public_url):
+        machines.restart_nodes()
+        yield machines
 
 
 def release_adapter(cluster: RunningCluster) -> None:
@@ -128,7 +139,7 @@ def test_every_payload_passes_an_ingest_node_until_the_last_one_is_dead(
 ) -> None:
     cluster, nodes, replicas = machines, ["ingest-0", "ingest-1"], machines.list_members("shard-0")
     with balancer_type(cluster, public_url):
-        cluster.restart_nodes(30)
+        cluster.restart_nodes()
         with (
             expect_growth(cluster, nodes, "ingest_uploaded_bytes_total", PAYLOAD_SIZE_BYTES),
             expect_growth(cluster, replicas, "shard_uploaded_bytes_total", 0),
@@ -141,7 +152,12 @@ def test_every_payload_passes_an_ingest_node_until_the_last_one_is_dead(
             (release,) = cluster.run_as("auditor", "audit")["releases"]
             assert len(read_mirrored_chunks(cluster, release["index"])) == PAYLOAD_SIZE_BYTES
         cluster.run_as("operator", "model", "merge", "--label", "first")
-        cluster.run_as("auditor", "model", "pull", "--output", tmp_path / "model")
+        with expect_growth(cluster, nodes, "ingest_served_bytes_total", 8 * DIMENSION):
+            cluster.run_as("auditor", "model", "pull", "--output", tmp_path / "model")
+        assert (
+            sum_metric(cluster, cluster.list_members("model-log"), "model_log_served_bytes_total")
+            >= 8 * DIMENSION
+        )
 
         cluster.kill_nodes("ingest-0", "shard-0-0")
         with expect_growth(cluster, ["ingest-1"], "ingest_uploaded_bytes_total", PAYLOAD_SIZE_BYTES):
@@ -157,7 +173,7 @@ def test_balancer_on_an_ingest_machine_prefers_its_own_node(
     machines: MachineCluster, public_url: str, balancer_type: type[Balancer]
 ) -> None:
     with balancer_type(machines, public_url, "ingest-1"):
-        machines.restart_nodes(30)
+        machines.restart_nodes()
         with expect_growth(machines, ["ingest-1"], "ingest_uploaded_bytes_total", 2 * PAYLOAD_SIZE_BYTES):
             release_adapter(machines)
             release_adapter(machines)
@@ -167,10 +183,8 @@ def test_balancer_on_an_ingest_machine_prefers_its_own_node(
 
 
 def test_removed_node_is_refused_by_replicas_that_have_not_been_given_any_file(
-    machines: MachineCluster,
+    cluster: MachineCluster,
 ) -> None:
-    cluster = machines
-    cluster.start_nodes([node.name for node in cluster.nodes if node.site is None])
     removed, kept = (
         load_config(cluster.get_node(f"ingest-{i}").config_file, IngestConfig).tls for i in (0, 1)
     )
@@ -181,7 +195,9 @@ def test_removed_node_is_refused_by_replicas_that_have_not_been_given_any_file(
     wait_until(lambda: call_replica(removed, "shard-0-0") == "answered")
     cluster.signal_node("shard-0-2", signal.SIGTERM)
     result = cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0")
-    assert list(result["unconfirmed_replicas"])[-1:] == ["shard-0-2"]
+    assert list(result["unconfirmed_replicas"]) == ["shard-0-2"]
+    pull = SignedRead({}, b"", None)
+    assert "removed" in describe_call(removed, cluster.get_node("model-log-0").url, AUTHORIZE_PULL, pull)
     assert "ingest-0" not in (cluster.directory / "vendor/balancer/backends.conf").read_text()
 
     revocations = "shard-0-2/tls/revocations.json"
@@ -195,11 +211,7 @@ def test_removed_node_is_refused_by_replicas_that_have_not_been_given_any_file(
         wait_until(lambda name=name: call_replica(kept, name) == "answered")
 
 
-def test_only_an_unrevoked_operator_reads_through_an_ingest_node(
-    machines: MachineCluster, public_url: str
-) -> None:
-    cluster = machines
-    cluster.start_nodes([node.name for node in cluster.nodes if node.site is None])
+def test_only_an_unrevoked_operator_reads_through_an_ingest_node(cluster: MachineCluster) -> None:
     vendor, url = cluster.directory / "vendor", f"{cluster.get_node('ingest-0').url}/shard-0-0"
     former = certificates.build_tls_config(
         shutil.copytree(vendor / "operator/tls", cluster.directory / "former")
@@ -208,8 +220,7 @@ def test_only_an_unrevoked_operator_reads_through_an_ingest_node(
     for holder in ("ingest-1", "balancer"):
         tls = certificates.build_tls_config(vendor / holder / "tls")
         assert "role operator" in describe_call(tls, url, READ_SITE_CHUNKS, ABSENT_CHUNKS)
-    with Balancer(cluster, public_url):
-        cluster.run_as("operator", "roster", "revoke-certificate", "operator")
+    cluster.run_as("operator", "roster", "revoke-certificate", "operator")
     assert "revoked" in describe_call(former, url, READ_SITE_CHUNKS, ABSENT_CHUNKS)
 
 

@@ -3,6 +3,7 @@
 from typing import Literal
 
 from egressgate.signedlog.config import SignedLogConfig
+from egressgate.transport.config import WorkerCount
 
 
 class ModelLogConfig(SignedLogConfig, frozen=True, kw_only=True):
@@ -12,3 +13,4 @@ class ModelLogConfig(SignedLogConfig, frozen=True, kw_only=True):
     """
 
     kind: Literal["model-log"] = "model-log"
+    worker_count: WorkerCount = 1  # They terminate TLS, and serve pulls.

@@ -1,4 +1,4 @@
-"""A replica of the model log as a process."""
+"""A replica of the model log as a state process and its workers."""
 
 import functools
 import time
@@ -8,8 +8,10 @@ from pathlib import Path
 from egressgate.errors import InputError
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.modellog.service import ModelLogService
+from egressgate.modellog.worker import PullWorker
 from egressgate.node.environment import Environment, Service
 from egressgate.node.runner import run_node
+from egressgate.node.worker_supervisor import WorkerOptions
 from egressgate.signedlog.identity import create_log_binding
 from egressgate.signedlog.replica import load_settings
 from egressgate.transport.config import load_config
@@ -25,6 +27,7 @@ def serve_model_log(config_path: Path, get_time_seconds: Callable[[], float] = t
         binding=create_log_binding("model-log", config),
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,
+        workers=WorkerOptions(config.worker_count, PullWorker),
     )
 
 

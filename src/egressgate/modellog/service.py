@@ -24,6 +24,9 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.site_removal import CHECK_REMOVAL_SUPPORT
 from egressgate.api.used_shards import RECORD_USED_SHARDS
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS
+from egressgate.authorization.ingest_nodes import IngestNodeAccess
+from egressgate.authorization.read_calls import AUTHORIZE_PULL
+from egressgate.authorization.signed_reads import add_signed_read_route
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import verify_chain
@@ -52,9 +55,9 @@ from egressgate.signedlog.log import SignedLog
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.signedlog.serial_reports import record_serials
-from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey, generate_signing_key
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.router import Router
+from egressgate.transport.router import Router, RouteRule
 from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
 _LINEAGE_PAGE_COUNT = 16
@@ -85,6 +88,7 @@ class ModelLogService:
         )
         self.log.peer_files.get_max_range_length = self._get_max_range_length
         self._access = ModelLogAccess(self.log)
+        self._ingest_nodes = IngestNodeAccess(environment)
         self._mirror = ModelMirror(self.log)
         self._proposals = ProposalEndpoints(self.log, self._mirror)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
@@ -148,6 +152,7 @@ class ModelLogService:
         return MAX_VERSION_RANGE_CHUNK_COUNT if is_enabled else MAX_RANGE_CHUNK_COUNT
 
     async def _serve_request(self, request: Request) -> Response:
+        self._ingest_nodes.identify_client(request)
         await self._access.check_request(request)
         return await self._get_router().handle_request(request)
 
@@ -158,7 +163,15 @@ class ModelLogService:
                 self._routes = self._build_routes(log_key)
         return self._routes.router
 
+    def list_route_rules(self) -> list[RouteRule]:
+        """The workers need the signed endpoints too, even if this replica gets its key only later."""
+        return self._build_router(generate_signing_key("unused", KeyType.ED25519)).list_rules()
+
     def _build_routes(self, log_key: str) -> _Routes:
+        reply_key = self.log.find_signing_key(log_key)
+        return _Routes(log_key if reply_key else None, self._build_router(reply_key))
+
+    def _build_router(self, reply_key: SigningKey | None) -> Router:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(CHECK_STOP, lambda *_: self.log.check_stop(), ("model-log",))
         router.add_endpoint(CONFIRM_COPY, lambda *_: self.log.confirm_copy(), ("model-log",))
@@ -194,14 +207,18 @@ class ModelLogService:
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._rosters.read_stored_chain, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         self._proposals.add_routes(router)
-        if (reply_key := self.log.find_signing_key(log_key)) is not None:
+        self._ingest_nodes.add_routes(router)
+        if reply_key is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.DESCRIBE_MODEL, self._describe_older_model, *options)
             router.add_signed(model_log.DESCRIBE_ANY_MODEL, self._describe_model, *options)
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(READ_SITE_WITHDRAWALS, self._withdrawals.read_site_withdrawals, *options)
-        return _Routes(log_key if reply_key else None, router)
+            add_signed_read_route(
+                router, AUTHORIZE_PULL, model_log.READ_MODEL_CHUNKS, self._describe_model, *options
+            )
+        return router
 
     async def _check_removal_support(self, _message: Empty, _: Request) -> Empty:
         self.log.require_leadership()
@@ -320,6 +337,7 @@ class ModelLogService:
         return description
 
     async def _read_model_chunks(self, request: model_log.ModelChunksRequest, signer: VerifierKey) -> Chunks:
+        """For a worker that cannot read the chunks, because they are damaged or inside a record."""
         await self._authorize_pull(request, signer)
         version, chunks = self._find_version(request.version), range(request.start, request.end)
         return Chunks(data=await self._versions.read_model_chunks(version, chunks))

@@ -6,9 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from egressgate.ledger.canonical import Name
-from egressgate.transport.config import ReplicaConfig
-
-MAX_WORKER_COUNT = 64
+from egressgate.transport.config import ReplicaConfig, WorkerCount
 
 
 class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
@@ -23,4 +21,4 @@ class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     payload_retention_days: Annotated[int, msgspec.Meta(ge=0)] | None = None
     payload_uri: str | None = None  # The object store for its payload files. Default: the replica's disk.
     # Of its ingest workers. Default: `choose_worker_count`.
-    worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_WORKER_COUNT)] | None = None
+    worker_count: WorkerCount | None = None

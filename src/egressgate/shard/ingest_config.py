@@ -1,14 +1,13 @@
 """Configuration of an ingest node."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.shard.config import MAX_WORKER_COUNT
 from egressgate.storage.files import read_bounded_text
-from egressgate.transport.config import NodeConfig
+from egressgate.transport.config import NodeConfig, WorkerCount
 
 ROUTES_FILE_NAME = "routes.json"
 
@@ -20,7 +19,7 @@ class IngestConfig(NodeConfig, frozen=True, kw_only=True):
     payload_uri: str  # That of the shards.
     routes_file: Path  # The node follows its changes without a restart.
     # Default: `choose_ingest_worker_count`.
-    worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_WORKER_COUNT)] | None = None
+    worker_count: WorkerCount | None = None
 
 
 class IngestRoutes(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

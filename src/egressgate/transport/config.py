@@ -20,6 +20,8 @@ from egressgate.transport.redaction import URL_PREFIX
 ConfigType = TypeVar("ConfigType", bound=msgspec.Struct)
 
 GROUP_SIZES = (3, 5)
+
+WorkerCount = Annotated[int, msgspec.Meta(ge=1, le=64)]
 DEFAULT_EXCLUSION_TIMEOUT_SECONDS = 300.0  # Longer than a reboot, which then changes no membership.
 
 _TOML_TIME_TYPES = (datetime.datetime, datetime.date, datetime.time)

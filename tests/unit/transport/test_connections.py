@@ -282,7 +282,9 @@ def test_connect_that_succeeds_ends_the_lost_ones(
 def test_connect_that_succeeds_spares_one_that_has_a_further_address(
     organisation: Organisation, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def resolve_host(_: resolver.Resolver, host: str, port: int) -> list[resolver.SocketAddress]:
+    async def resolve_host(
+        _resolver: object, host: str, port: int, **_: object
+    ) -> list[resolver.SocketAddress]:
         return [(listener.family, listener.getsockname()), (socket.AF_INET, ("127.0.0.1", port))]
 
     async def run() -> None:
@@ -302,7 +304,9 @@ def test_connect_that_succeeds_spares_one_that_has_a_further_address(
 def test_straggler_whose_first_address_drops_packets_is_awaited(
     organisation: Organisation, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def resolve_host(_: resolver.Resolver, host: str, port: int) -> list[resolver.SocketAddress]:
+    async def resolve_host(
+        _resolver: object, host: str, port: int, **_: object
+    ) -> list[resolver.SocketAddress]:
         return [(listener.family, listener.getsockname()), (socket.AF_INET, ("127.0.0.1", port))]
 
     async def run() -> None:
