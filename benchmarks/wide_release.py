@@ -32,7 +32,7 @@ from benchmarks.chunk_transfer import read_peak_mib
 from benchmarks.fleet_night import start_cluster_with_sampler
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions
-from egressgate.privacy.accounting import get_grid_step
+from egressgate.privacy.accounting import GRID_BOUND, get_grid_step
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.transport.certificates import create_authority, issue_tls_files
@@ -45,6 +45,12 @@ DEFAULT_SHAPES = ("7680x1", "7680x8", "50000x2", "65536x16")
 STEP_COUNTS = {"transfer": 3, "hash": 3, "sync": 2}
 
 
+def draw_totals(generator: np.random.Generator, value_count: int, unit_count: int) -> np.ndarray:
+    """Return the largest sum that `unit_count` clipped units can have, in a random direction."""
+    bound = int(unit_count * GRID_BOUND * (3 / value_count) ** 0.5)
+    return generator.integers(-bound, bound, value_count)
+
+
 async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namespace) -> dict[str, Any]:
     nodes, generator = await asyncio.to_thread(cluster.get_status), np.random.default_rng(1)
     labels = measure.label_processes(nodes) | {os.getpid(): "releaser"}
@@ -53,9 +59,16 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
         encoded_plan = await client.fetch_plan()
         for age_days in range(arguments.releases + 1):
             window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=age_days)
-            totals = {query.name: generator.integers(-(2**40), 2**40, query.size) for query in plan.queries}
+            totals = {
+                query.name: draw_totals(generator, query.size, arguments.unit_count) for query in plan.queries
+            }
             payloads = {name: values.astype("<i8").tobytes() for name, values in totals.items()}
             await asyncio.sleep(0.1)
+            if arguments.lead_seconds:
+                sleep = asyncio.sleep(arguments.lead_seconds)
+                preparation = client.prepare_totals(encoded_plan, payloads, window, arguments.lead_seconds)
+                await asyncio.gather(preparation, sleep)
+                await client.request_path_check(1)
             await client.fetch_plan()  # As in `release`, the roster's confirmation precedes the totals.
             cpu_before, start_time = measure.read_cpu_seconds(labels), time.perf_counter()
             report = await client.submit_totals(encoded_plan, payloads, window, downloads_values=False)
@@ -142,6 +155,8 @@ def main() -> None:
     parser.add_argument("--noise-sampler", choices=("opendp", "native"))
     parser.add_argument("--encoding", choices=("int8", "int16", "int64"), default="int64")
     parser.add_argument("--releases", type=int, default=9, help="timed, after one that is not; at most 35")
+    parser.add_argument("--unit-count", type=int, default=20_000, help="sets the totals' magnitude")
+    parser.add_argument("--lead-seconds", type=float, default=0, help="upload early, like `releaser serve`")
     arguments = parser.parse_args()
     fixed_ms = measure_plan(workload.build_update_plan(1, 1), arguments)["median_ms"]
     fixed_steps_ms = measure_steps_ms(VALUE_SIZE_BYTES)

@@ -34,13 +34,15 @@ class TotalsChunks(Message, frozen=True, kw_only=True):
     sha256: Digest | msgspec.UnsetType = msgspec.UNSET  # As in `TotalsUpload`.
     start: _TotalsChunkIndex
     data: Annotated[memoryview, msgspec.Meta(max_length=MAX_TOTALS_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
+    # If set, `data` has only this many low bytes of each total. A replica of 0.6.0 refuses the field.
+    value_size_bytes: Annotated[int, msgspec.Meta(ge=1, le=8)] | msgspec.UnsetType = msgspec.UNSET
 
     def __repr__(self) -> str:
         return f"TotalsChunks(start={self.start})"
 
 
 class MissingTotals(Message, frozen=True, kw_only=True):
-    indexes: list[_TotalsChunkIndex]  # Of the chunks that the leader still needs.
+    indexes: list[_TotalsChunkIndex]  # Of the first chunks that the leader still needs.
 
 
 class PreparationRequest(Message, frozen=True, kw_only=True):

@@ -27,12 +27,15 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
 from egressgate.ledger.schedule import Charge
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PLAN_PAYLOAD_BYTES, MAX_TOTALS_BYTES
+from egressgate.privacy._payload import unpack_values
 from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES, NoisedPayload, Sampler
+from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.transport.timing import MAX_CALL_SECONDS, STALLED_UPLOAD_SECONDS
 
 MAX_BUFFERED_BYTES = MAX_PLAN_PAYLOAD_BYTES  # Of the payloads in memory.
 MAX_UPLOAD_COUNT = 64
 MAX_PARTIAL_BLOCK_COUNT = 512  # Of one upload. A releaser sends its chunks in order, and leaves a few.
+MAX_LISTED_CHUNK_COUNT = 1024  # Of one reply. A releaser has at most a quarter as many in flight.
 IDLE_TIMEOUT_SECONDS = MAX_CALL_SECONDS
 
 
@@ -47,6 +50,35 @@ class _Block(NamedTuple):
     @property
     def chunks(self) -> range:
         return range(self.start // CHUNK_SIZE_BYTES, count_chunks(self.end))
+
+
+class _PackedTotals(NamedTuple):
+    """Offsets and sizes are those of the int64 totals, of which `data` has `value_size_bytes` for each."""
+
+    data: memoryview
+    value_size_bytes: int = VALUE_SIZE_BYTES
+
+    @property
+    def size_bytes(self) -> int:
+        return _divide_exactly(len(self.data) * VALUE_SIZE_BYTES, self.value_size_bytes)
+
+    def select_range(self, start: int, end: int) -> "_PackedTotals":
+        start, end = (
+            _divide_exactly(offset * self.value_size_bytes, VALUE_SIZE_BYTES) for offset in (start, end)
+        )
+        return self._replace(data=self.data[start:end])
+
+    def unpack_totals(self) -> bytes | memoryview:
+        if self.value_size_bytes == VALUE_SIZE_BYTES:
+            return self.data
+        _divide_exactly(len(self.data), self.value_size_bytes)
+        return unpack_values(self.data, self.value_size_bytes)
+
+
+def _divide_exactly(dividend: int, divisor: int) -> int:
+    if dividend % divisor:
+        raise InputError("with value_size_bytes, the data and each query must consist of whole values")
+    return dividend // divisor
 
 
 class _Upload:
@@ -92,17 +124,17 @@ class _Upload:
         silence_start_time = max(self.request_time, self.send_time if self.storage_task else 0)
         return now >= silence_start_time + STALLED_UPLOAD_SECONDS
 
-    def add_noise(self, blocks: list[tuple[_Block, memoryview]]) -> None:
+    def add_noise(self, blocks: list[tuple[_Block, _PackedTotals]]) -> None:
         for block, totals in blocks:
-            self.payloads[block.query].add_block(block.block_index, totals)
+            self.payloads[block.query].add_block(block.block_index, totals.unpack_totals())
 
-    def collect_blocks(self, first_chunk: int, data: memoryview) -> list[tuple[_Block, memoryview]]:
+    def collect_blocks(self, first_chunk: int, data: _PackedTotals) -> list[tuple[_Block, _PackedTotals]]:
         """Return the blocks that `data` completes, with their totals. No block is ever returned twice."""
-        chunks = range(first_chunk, first_chunk + count_chunks(len(data)))
-        start, end = first_chunk * CHUNK_SIZE_BYTES, first_chunk * CHUNK_SIZE_BYTES + len(data)
+        chunks = range(first_chunk, first_chunk + count_chunks(data.size_bytes))
+        start, end = first_chunk * CHUNK_SIZE_BYTES, first_chunk * CHUNK_SIZE_BYTES + data.size_bytes
         if end != min(chunks.stop * CHUNK_SIZE_BYTES, self.size_bytes):
             raise InputError(
-                f"{len(data)} bytes from chunk {first_chunk} are not whole chunks of {self.size_bytes} bytes"
+                f"{end - start} bytes from chunk {first_chunk} are not whole chunks of {self.size_bytes} bytes"
             )
         new_chunks = self.missing_chunks.intersection(chunks)
         self.missing_chunks -= new_chunks
@@ -112,15 +144,15 @@ class _Upload:
         for block in self._blocks[first_index:end_index]:
             if new_chunks.isdisjoint(block.chunks):
                 continue
-            totals = data[max(block.start - start, 0) : block.end - start]
+            totals = data.select_range(max(block.start - start, 0), block.end - start)
             buffer = self._partial_blocks.pop(block.start, None)
-            if len(totals) < block.end - block.start:
+            if totals.size_bytes < block.end - block.start:
                 buffer, offset = buffer or bytearray(block.end - block.start), max(start - block.start, 0)
-                buffer[offset : offset + len(totals)] = totals
+                buffer[offset : offset + totals.size_bytes] = totals.unpack_totals()
                 if not self.missing_chunks.isdisjoint(block.chunks):
                     self._partial_blocks[block.start] = buffer
                     continue
-                totals = memoryview(buffer)
+                totals = _PackedTotals(memoryview(buffer))
             complete_blocks.append((block, totals))
         if len(self._partial_blocks) > MAX_PARTIAL_BLOCK_COUNT:
             raise InputError(f"the chunks of the totals leave over {MAX_PARTIAL_BLOCK_COUNT} gaps")
@@ -170,7 +202,8 @@ class TotalsUploads:
         try:
             if message.size_bytes != upload.size_bytes:
                 raise InputError(f"size_bytes is not the {upload.size_bytes} bytes of the release request")
-            blocks = upload.collect_blocks(message.start, message.data)
+            totals = _PackedTotals(message.data, message.value_size_bytes or VALUE_SIZE_BYTES)
+            blocks = upload.collect_blocks(message.start, totals)
         except InputError:
             self.discard_upload(reading_id)
             raise
@@ -182,7 +215,7 @@ class TotalsUploads:
             upload.noise_tasks.add(task)
             task.add_done_callback(functools.partial(self._finish_task, reading_id, upload))
             await asyncio.shield(task)
-        return MissingTotals(indexes=sorted(upload.missing_chunks))
+        return MissingTotals(indexes=sorted(upload.missing_chunks)[:MAX_LISTED_CHUNK_COUNT])
 
     async def find_payloads(self, request: ReleaseRequest) -> UploadedPayloads:
         """Return the payloads of the request's upload, or none unless it is complete."""

@@ -163,12 +163,72 @@ static PyObject *expand_blocks(PyObject *Py_UNUSED(module), PyObject *arguments)
     return values;
 }
 
+/* Returns the least size, from `min_bytes` on, at which each value is a signed integer. */
+MULTIVERSIONED static int find_value_size(const char *values, Py_ssize_t value_count, int min_bytes) {
+    uint64_t used_bits = 0;
+    for (Py_ssize_t index = 0; index < value_count; index++) {
+        uint64_t value = load_value(values, index);
+        used_bits |= value ^ (uint64_t)((int64_t)value >> 63);
+    }
+    return Py_MAX(min_bytes, (64 - __builtin_clzll(used_bits | 1)) / 8 + 1);
+}
+
+static PyObject *pack_values(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer values;
+    int value_bytes;
+    if (!PyArg_ParseTuple(arguments, "y*i", &values, &value_bytes)) return NULL;
+    Py_ssize_t value_count = values.len / sizeof(int64_t), index = 0;
+    PyObject *packed = NULL;
+    if (value_bytes < 1 || value_bytes > 8 || values.len % sizeof(int64_t) != 0) {
+        PyErr_Format(PyExc_ValueError, "%zd bytes cannot be packed into integers of %d", values.len, value_bytes);
+    } else {
+        value_bytes = find_value_size(values.buf, value_count, value_bytes);
+        packed = PyBytes_FromStringAndSize(NULL, value_count * value_bytes);
+    }
+    if (packed != NULL) {
+        const char *input = values.buf;
+        char *output = PyBytes_AS_STRING(packed);
+        /* The next value overwrites the excess of each store, so only the last few need an exact one. */
+        for (; index < value_count - 8; index++) memcpy(output + index * value_bytes, input + index * 8, 8);
+        for (; index < value_count; index++) memcpy(output + index * value_bytes, input + index * 8, value_bytes);
+    }
+    PyBuffer_Release(&values);
+    return packed == NULL ? NULL : Py_BuildValue("Ni", packed, value_bytes);
+}
+
+static PyObject *unpack_values(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer packed;
+    int value_bytes;
+    if (!PyArg_ParseTuple(arguments, "y*i", &packed, &value_bytes)) return NULL;
+    PyObject *values = value_bytes >= 1 && value_bytes <= 8 && packed.len % value_bytes == 0
+                           ? PyBytes_FromStringAndSize(NULL, packed.len / value_bytes * sizeof(int64_t))
+                           : PyErr_Format(PyExc_ValueError, "%zd bytes are not integers of %d", packed.len, value_bytes);
+    if (values != NULL) {
+        PyThreadState *thread_state = PyEval_SaveThread();
+        const char *input = packed.buf;
+        char *output = PyBytes_AS_STRING(values);
+        int shift = 64 - 8 * value_bytes;
+        for (Py_ssize_t index = 0, value_count = packed.len / value_bytes; index < value_count; index++) {
+            uint64_t value = 0;
+            if (index < value_count - 8) memcpy(&value, input + index * value_bytes, 8);
+            else for (int offset = value_bytes; offset--;) value = value << 8 | (uint8_t)input[index * value_bytes + offset];
+            value = (int64_t)(value << shift) >> shift;
+            memcpy(output + index * sizeof value, &value, sizeof value);
+        }
+        PyEval_RestoreThread(thread_state);
+    }
+    PyBuffer_Release(&packed);
+    return values;
+}
+
 static PyMethodDef module_functions[] = {
     {"scale_values", scale_values, METH_VARARGS, NULL},
     {"add_payloads", add_payloads, METH_VARARGS, NULL},
     {"round_blocks", round_blocks, METH_VARARGS, NULL},
     {"encode_noised_totals", encode_noised_totals, METH_VARARGS, NULL},
     {"expand_blocks", expand_blocks, METH_VARARGS, NULL},
+    {"pack_values", pack_values, METH_VARARGS, NULL},
+    {"unpack_values", unpack_values, METH_VARARGS, NULL},
     {0},
 };
 

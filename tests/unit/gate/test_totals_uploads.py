@@ -23,6 +23,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Pause
 from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.privacy._payload import pack_values, unpack_values
 from egressgate.privacy.gaussian import NOISE_BLOCK_VALUE_COUNT
 from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES
 from egressgate.releaser.sending.totals_sender import TotalsSender
@@ -35,10 +36,10 @@ from tests.unit.gate.site import list_statuses
 from tests.unit.gate.test_file_delivery import record_frame_sizes
 from tests.unit.gate.test_payload_replication import PAYLOAD_SIZE_BYTES, simulate_wide_site, start_release
 
-TOTAL = (123_456_789_012).to_bytes(8, "little")
+TOTAL = (2**55 + 123_456_789_012).to_bytes(8, "little")  # Packing leaves its size unchanged.
 
 
-def start_upload(site, timeout_seconds=20):
+def start_upload(site, timeout_seconds=20, total=TOTAL):
     """Return the release's task, and the growing list of the sizes of the releaser's requests."""
     sizes = []
 
@@ -48,7 +49,7 @@ def start_upload(site, timeout_seconds=20):
 
     site.world.network.request_observers.append(record_request)
     http = FixedVersionClient(site.world.create_client("releaser", PeerIdentity("releaser", "releaser")))
-    request = site.build_request(totals={"tasks": TOTAL, "update": TOTAL * (PAYLOAD_SIZE_BYTES // 8)})
+    request = site.build_request(totals={"tasks": total, "update": total * (PAYLOAD_SIZE_BYTES // 8)})
     sender = TotalsSender(
         GroupClient(http, [host.url for host in site.gates]), request.totals, site.world.random
     )
@@ -232,6 +233,7 @@ async def test_released_query_needs_no_chunks(site):
     ("changes", "message"),
     [
         ({"data": bytes(CHUNK_SIZE_BYTES - 1)}, "not whole chunks"),
+        ({"value_size_bytes": 5}, "must consist of whole values"),
         ({"start": 32}, "not whole chunks"),
         ({"size_bytes": PAYLOAD_SIZE_BYTES}, "size_bytes is not"),
         ({"data": (2**62).to_bytes(8, "little") * (CHUNK_SIZE_BYTES // 8)}, "a total exceeds"),
@@ -254,7 +256,7 @@ async def test_upload_to_a_replica_of_0_6_0_has_its_digest_and_small_ranges(site
     receive_chunks, messages = TotalsUploads.receive_chunks, []
 
     async def receive_as_before(uploads, message):
-        if not message.sha256 or len(message.data) > 4 * CHUNK_SIZE_BYTES:
+        if not message.sha256 or message.value_size_bytes or len(message.data) > 4 * CHUNK_SIZE_BYTES:
             raise FormatError("the body is not a valid TotalsChunks")
         messages.append(message)
         return await receive_chunks(uploads, message)
@@ -290,3 +292,40 @@ async def test_abandoned_uploads_delay_the_next_one_only_until_they_are_stalled(
     assert list_statuses((await release).outcomes) == ["delivered"] * 2
     assert get_loop_seconds() - start_seconds < STALLED_UPLOAD_SECONDS + 2
     assert list(site.find_leader().program._uploads._uploads) == [b"a" * 16]
+
+
+@pytest.mark.parametrize("value_size_bytes", range(1, 9))
+@pytest.mark.parametrize("value_count", [1, 8, 9, 1000])
+def test_packing_uses_the_least_size_and_keeps_every_value(value_size_bytes, value_count):
+    limit = 2 ** (8 * value_size_bytes - 1)
+    values = np.random.default_rng(0).integers(-limit, limit - 1, value_count)
+    for extreme, extra_bytes in ((-limit, 0), (limit - 1, 0), (-limit - 1, 1), (limit, 1)):
+        if (size_bytes := value_size_bytes + extra_bytes) <= 8:
+            values[-1] = extreme
+            expected = b"".join(
+                value.to_bytes(size_bytes, "little", signed=True) for value in values.tolist()
+            )
+            assert pack_values(values.tobytes(), 1) == (expected, size_bytes)
+            assert unpack_values(expected, size_bytes) == values.tobytes()
+
+
+@pytest.mark.parametrize("total", [0, -(2**39), 2**39 - 1])
+def test_upload_has_the_same_size_for_totals_of_up_to_512_clip_norms(total):
+    @simulate_wide_site
+    async def run_scenario(site):
+        release, sizes = start_upload(site, total=total.to_bytes(8, "little", signed=True))
+        assert list_statuses((await release).outcomes) == ["delivered"] * 2
+        assert sum(sizes) == pytest.approx(PAYLOAD_SIZE_BYTES * 5 / 8, rel=0.002)
+
+    run_scenario()
+
+
+@simulate_wide_site
+async def test_ranges_with_different_value_sizes_give_the_exact_totals(site):
+    await (upload := ManualUpload(site)).open()
+    upload.totals[::3] *= -1
+    for start in range(0, upload.chunk_count, 3):
+        totals = upload.totals.data.cast("B")[start * CHUNK_SIZE_BYTES : (start + 3) * CHUNK_SIZE_BYTES]
+        data, value_size_bytes = pack_values(totals, 1 + start % 8)
+        await upload.send_range(start, start + 3, data=data, value_size_bytes=value_size_bytes)
+    assert await upload.read_noise(await upload.release()) == list_expected_noise(1)

@@ -16,11 +16,16 @@ from egressgate.authorization.vouching import VouchedGroupClient
 from egressgate.errors import FormatError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT, MAX_TOTALS_RANGE_CHUNK_COUNT
+from egressgate.privacy._payload import pack_values
+from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks
 from egressgate.transport.transfer_window import MAX_WINDOW_FRACTION, TransferWindow
 
 # An overdue release goes to every replica at once, so it must be small.
 MAX_UNCHUNKED_BYTES = CHUNK_SIZE_BYTES
+# The vendor can time an upload. Only a total of over 512 clip norms needs more bytes than this, and its
+# released value shows that anyway. Fewer would reveal magnitudes below the noise.
+MIN_PACKED_VALUE_BYTES = 5
 
 
 class _TotalsContent(NamedTuple):
@@ -118,6 +123,10 @@ class TotalsSender:
                 start=chunks.start,
                 data=self._read_chunks(chunks),
             )
+            has_whole_values = not (chunks.start * CHUNK_SIZE_BYTES | len(message.data)) % VALUE_SIZE_BYTES
+            if has_whole_values and not upload.sha256:
+                data, value_size_bytes = pack_values(message.data, MIN_PACKED_VALUE_BYTES)
+                message = replace(message, data=memoryview(data), value_size_bytes=value_size_bytes)
             return (await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)).indexes
 
         # A new leader discards the chunks in flight, so a failover costs them twice.
