@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from egressgate.cluster.ports import allocate_ports
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import AccumulatorClient, OutcomeWriter, compute_totals
 from egressgate.releaser.accumulator import messages
@@ -43,7 +43,7 @@ cadence = "{cadence}"
 
 def approve_cadence(cluster, tmp_path, cadence):
     (plan_file := tmp_path / "plan.toml").write_text(COUNT_PLAN_TOML.format(cadence=cadence))
-    run_cli("policy", "approve-plan", plan_file, "--yes", "--config", cluster.get_config("owner"))
+    return run_cli("policy", "approve-plan", plan_file, "--yes", "--config", cluster.get_config("owner"))
 
 
 def test_flush_confirms_no_row_in_the_directory_of_the_former_cadence(cluster, tmp_path):
@@ -56,7 +56,7 @@ def test_flush_confirms_no_row_in_the_directory_of_the_former_cadence(cluster, t
             offset = datetime.timedelta(weeks=week_index)
             with accumulator.create_client(WEDNESDAY + offset) as client:
                 assert client.add_row({"contract_id": "a"})
-                approve_cadence(cluster, tmp_path, cadence)
+                assert "change between daily and weekly" in approve_cadence(cluster, tmp_path, cadence).stderr
                 with pytest.raises(UnavailableError, match="change of the plan"):
                     client.flush()
                 assert client.find_missing_units(["a"]) == ["a"]
@@ -76,7 +76,6 @@ def test_node_move_changes_the_gate_urls_of_the_accumulator(cluster, tmp_path):
     assert config["gate_urls"][2] == f"https://{address}"
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bugs/unknown_file_in_summed_table.md")
 def test_file_of_an_unknown_format_in_a_summed_table_holds_back_no_day(tmp_path):
     (table_directory := tmp_path / f"{SUNDAY}/_tables/gradients").mkdir(parents=True)
     (table_directory / "rows.avro").write_bytes(b"Obj\x01")
@@ -152,8 +151,7 @@ def test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another(wide_accumu
     assert add_row_beside_stalled_uploads(trainer_file, table, 1, 0.8 * CONNECTION_TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bugs/stalled_upload_blocks_other_trainers.md"
-)
 def test_two_stalled_uploads_block_no_row(wide_accumulator):
-    assert add_row_beside_stalled_uploads(wide_accumulator.trainer_file, "gradients", 2, 3)
+    assert add_row_beside_stalled_uploads(
+        wide_accumulator.trainer_file, "gradients", 2, 0.5 * CONNECTION_TIMEOUT_SECONDS
+    )

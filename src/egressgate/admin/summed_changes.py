@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.privacy.plan import Cadence, Plan, decode_plan
 from egressgate.provision.site import RELEASER_CONFIG_FILE_NAME
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import load_config
@@ -11,10 +11,7 @@ from egressgate.transport.config import load_config
 def describe_restarted_tables(
     owner_config_file: Path, encoded_plan: bytes | None, new_plan: Plan
 ) -> list[str]:
-    """Return a notice for each summed table that gains a definition in `new_plan`."""
-
-    def list_definitions(plan: Plan, table: str) -> set[str]:
-        return {plan.definition_digests[query.name] for query in plan.queries if query.table == table}
+    """Return a notice for each summed table that gains a definition or changes its cadence in `new_plan`."""
 
     releaser_file = owner_config_file.with_name(RELEASER_CONFIG_FILE_NAME)
     if (
@@ -23,11 +20,28 @@ def describe_restarted_tables(
         or not releaser_file.exists()
     ):
         return []
-    return [
-        f"The summed table {table!r} gets new definitions, so the accumulator starts each open window again, "
-        "and the trainers must repeat their rows. In a sealed day that is not released yet, the new "
-        "definitions hold only noise, so release such days first."
-        for table in load_config(releaser_file, ReleaserConfig).summed_tables or ()
-        if (definitions := list_definitions(decode_plan(encoded_plan), table))
-        and list_definitions(new_plan, table) - definitions
-    ]
+    notices = []
+    for table in load_config(releaser_file, ReleaserConfig).summed_tables or ():
+        cadences, new_cadences = (
+            _list_cadences(plan, table) for plan in (decode_plan(encoded_plan), new_plan)
+        )
+        new_definitions = {digest for digest, _ in new_cadences}
+        if cadences and new_definitions - {digest for digest, _ in cadences}:
+            notices.append(
+                f"The summed table {table!r} gets new definitions, so the accumulator starts each open "
+                "window again, and the trainers must repeat their rows. In a sealed day that is not released "
+                "yet, the new definitions hold only noise, so release such days first."
+            )
+        elif cadences and new_cadences - cadences:
+            notices.append(
+                f"Queries of the summed table {table!r} change between daily and weekly. Rows stay in the "
+                "directory of their day, so the trainers must repeat those of any day that is not released "
+                "yet. Release such days first."
+            )
+    return notices
+
+
+def _list_cadences(plan: Plan, table: str) -> set[tuple[str, Cadence]]:
+    """Return the definition digest and the cadence of each query of `table`."""
+    queries = [query for query in plan.queries if query.table == table]
+    return {(plan.definition_digests[query.name], query.cadence) for query in queries}

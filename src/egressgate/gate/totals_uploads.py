@@ -14,6 +14,8 @@ import itertools
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from egressgate.api.gate import ReleaseRequest, TotalsUpload
 from egressgate.api.gate_files import MissingTotals, TotalsChunks
 from egressgate.errors import EgressGateError, InputError, UnavailableError
@@ -68,11 +70,12 @@ class _PackedTotals(NamedTuple):
         )
         return self._replace(data=self.data[start:end])
 
-    def unpack_totals(self) -> bytes | memoryview:
+    def unpack_totals(self) -> memoryview:
         if self.value_size_bytes == VALUE_SIZE_BYTES:
             return self.data
-        _divide_exactly(len(self.data), self.value_size_bytes)
-        return unpack_values(self.data, self.value_size_bytes)
+        value_count = _divide_exactly(len(self.data), self.value_size_bytes)
+        unpack_values(self.data, totals := np.empty(value_count, np.int64).data.cast("B"))
+        return totals
 
 
 def _divide_exactly(dividend: int, divisor: int) -> int:
@@ -134,7 +137,7 @@ class _Upload:
         start, end = first_chunk * CHUNK_SIZE_BYTES, first_chunk * CHUNK_SIZE_BYTES + data.size_bytes
         if end != min(chunks.stop * CHUNK_SIZE_BYTES, self.size_bytes):
             raise InputError(
-                f"{end - start} bytes from chunk {first_chunk} are not whole chunks of {self.size_bytes} bytes"
+                f"{end - start} bytes from chunk {first_chunk} are not whole chunks of {self.size_bytes}"
             )
         new_chunks = self.missing_chunks.intersection(chunks)
         self.missing_chunks -= new_chunks

@@ -174,51 +174,57 @@ MULTIVERSIONED static int find_value_size(const char *values, Py_ssize_t value_c
 }
 
 static PyObject *pack_values(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer values;
+    Py_buffer values, packed;
     int value_bytes;
-    if (!PyArg_ParseTuple(arguments, "y*i", &values, &value_bytes)) return NULL;
-    Py_ssize_t value_count = values.len / sizeof(int64_t), index = 0;
-    PyObject *packed = NULL;
-    if (value_bytes < 1 || value_bytes > 8 || values.len % sizeof(int64_t) != 0) {
-        PyErr_Format(PyExc_ValueError, "%zd bytes cannot be packed into integers of %d", values.len, value_bytes);
+    if (!PyArg_ParseTuple(arguments, "y*w*i", &values, &packed, &value_bytes)) return NULL;
+    PyObject *result = NULL;
+    if (value_bytes < 1 || value_bytes > 8 || values.len % sizeof(int64_t) != 0 || packed.len < values.len) {
+        PyErr_Format(PyExc_ValueError, "%zd bytes cannot be packed into %zd, as integers of at least %d", values.len,
+                     packed.len, value_bytes);
     } else {
-        value_bytes = find_value_size(values.buf, value_count, value_bytes);
-        packed = PyBytes_FromStringAndSize(NULL, value_count * value_bytes);
-    }
-    if (packed != NULL) {
+        PyThreadState *thread_state = PyEval_SaveThread();
+        Py_ssize_t value_count = values.len / sizeof(int64_t);
         const char *input = values.buf;
-        char *output = PyBytes_AS_STRING(packed);
-        /* The next value overwrites the excess of each store, so only the last few need an exact one. */
-        for (; index < value_count - 8; index++) memcpy(output + index * value_bytes, input + index * 8, 8);
-        for (; index < value_count; index++) memcpy(output + index * value_bytes, input + index * 8, value_bytes);
+        char *output = packed.buf;
+        int size = value_bytes = find_value_size(input, value_count, value_bytes);
+        /* The next value overwrites the excess of each store. */
+        for (Py_ssize_t index = 0; index < value_count; index++) memcpy(output + index * size, input + index * 8, 8);
+        PyEval_RestoreThread(thread_state);
+        result = PyLong_FromLong(value_bytes);
     }
     PyBuffer_Release(&values);
-    return packed == NULL ? NULL : Py_BuildValue("Ni", packed, value_bytes);
+    PyBuffer_Release(&packed);
+    return result;
+}
+
+static void store_extended_value(char *values, Py_ssize_t index, uint64_t value, int value_bytes) {
+    value = (int64_t)(value << (64 - 8 * value_bytes)) >> (64 - 8 * value_bytes);
+    memcpy(values + index * sizeof value, &value, sizeof value);
 }
 
 static PyObject *unpack_values(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer packed;
-    int value_bytes;
-    if (!PyArg_ParseTuple(arguments, "y*i", &packed, &value_bytes)) return NULL;
-    PyObject *values = value_bytes >= 1 && value_bytes <= 8 && packed.len % value_bytes == 0
-                           ? PyBytes_FromStringAndSize(NULL, packed.len / value_bytes * sizeof(int64_t))
-                           : PyErr_Format(PyExc_ValueError, "%zd bytes are not integers of %d", packed.len, value_bytes);
-    if (values != NULL) {
+    Py_buffer packed, values;
+    if (!PyArg_ParseTuple(arguments, "y*w*", &packed, &values)) return NULL;
+    Py_ssize_t value_count = values.len / sizeof(int64_t), index = 0;
+    Py_ssize_t value_bytes = value_count ? packed.len / value_count : 1;
+    int is_valid = value_bytes >= 1 && value_bytes <= 8 && packed.len == value_count * value_bytes && values.len % 8 == 0;
+    if (is_valid) {
         PyThreadState *thread_state = PyEval_SaveThread();
         const char *input = packed.buf;
-        char *output = PyBytes_AS_STRING(values);
-        int shift = 64 - 8 * value_bytes;
-        for (Py_ssize_t index = 0, value_count = packed.len / value_bytes; index < value_count; index++) {
-            uint64_t value = 0;
-            if (index < value_count - 8) memcpy(&value, input + index * value_bytes, 8);
-            else for (int offset = value_bytes; offset--;) value = value << 8 | (uint8_t)input[index * value_bytes + offset];
-            value = (int64_t)(value << shift) >> shift;
-            memcpy(output + index * sizeof value, &value, sizeof value);
+        char *output = values.buf;
+        for (; index < value_count - 8; index++)
+            store_extended_value(output, index, load_value(input + index * value_bytes, 0), value_bytes);
+        for (uint64_t value = 0; index < value_count; index++) { /* A load of 8 bytes could pass the end. */
+            memcpy(&value, input + index * value_bytes, value_bytes);
+            store_extended_value(output, index, value, value_bytes);
         }
         PyEval_RestoreThread(thread_state);
+    } else {
+        PyErr_Format(PyExc_ValueError, "%zd bytes are not the packed integers of %zd bytes", packed.len, values.len);
     }
     PyBuffer_Release(&packed);
-    return values;
+    PyBuffer_Release(&values);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyMethodDef module_functions[] = {

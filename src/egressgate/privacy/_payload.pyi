@@ -23,8 +23,11 @@ def encode_noised_totals(
 def expand_blocks(payload: bytes | memoryview, value_count: int, integer_size_bytes: int, /) -> bytes:
     """Return the first grid values of an int8 or int16 payload as int64. Too few raise ValueError."""
 
-def pack_values(values: bytes | memoryview, min_value_size_bytes: int, /) -> tuple[bytes, int]:
-    """Return int64 `values` as little-endian integers of the least size that holds them all, and that size."""
+def pack_values(values: bytes | memoryview, output: memoryview, min_value_size_bytes: int, /) -> int:
+    """Write int64 `values` as little-endian integers of the least size that holds all, without the GIL.
 
-def unpack_values(packed: bytes | memoryview, value_size_bytes: int, /) -> bytes:
-    """Return the int64 values that `pack_values` has packed. It releases the GIL."""
+    Return that size. `output` must be at least as large as `values`.
+    """
+
+def unpack_values(packed: bytes | memoryview, output: memoryview, /) -> None:
+    """Fill `output` with the int64 values of `packed`, without the GIL. Their sizes give that of a value."""

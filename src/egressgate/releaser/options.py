@@ -61,8 +61,12 @@ class ReadOptions:
         limit_mib = max(self.memory_limit_mib, _READING_SIZE_MIB + size_mib)
         return replace(self, memory_limit_mib=limit_mib, has_default_memory_limit=False)
 
+    @property
+    def summed_table_names(self) -> tuple[str, ...]:
+        return self.summed_tables.names if self.summed_tables else ()
+
     def is_summed(self, table: str | None) -> bool:
-        return self.summed_tables is not None and table in self.summed_tables.names
+        return table in self.summed_table_names
 
     def __post_init__(self) -> None:
         if self.row_id_column is not None and not (

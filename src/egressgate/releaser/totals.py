@@ -108,7 +108,9 @@ def compute_totals(
         has_default_memory_limit=memory_limit_mib is None,
         summed_tables=summed_tables,
     )
-    files = find_outcome_files(outcomes, window=window, allow_partial=allow_partial)
+    files = find_outcome_files(
+        outcomes, window=window, allow_partial=allow_partial, summed_tables=options.summed_table_names
+    )
     return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
 
 

@@ -294,6 +294,11 @@ async def test_abandoned_uploads_delay_the_next_one_only_until_they_are_stalled(
     assert list(site.find_leader().program._uploads._uploads) == [b"a" * 16]
 
 
+def pack_totals(totals, min_value_size_bytes):
+    value_size_bytes = pack_values(totals, output := bytearray(len(totals)), min_value_size_bytes)
+    return bytes(output[: len(totals) // 8 * value_size_bytes]), value_size_bytes
+
+
 @pytest.mark.parametrize("value_size_bytes", range(1, 9))
 @pytest.mark.parametrize("value_count", [1, 8, 9, 1000])
 def test_packing_uses_the_least_size_and_keeps_every_value(value_size_bytes, value_count):
@@ -305,8 +310,9 @@ def test_packing_uses_the_least_size_and_keeps_every_value(value_size_bytes, val
             expected = b"".join(
                 value.to_bytes(size_bytes, "little", signed=True) for value in values.tolist()
             )
-            assert pack_values(values.tobytes(), 1) == (expected, size_bytes)
-            assert unpack_values(expected, size_bytes) == values.tobytes()
+            assert pack_totals(values.tobytes(), 1) == (expected, size_bytes)
+            unpack_values(expected, (unpacked := np.ones_like(values)).data)
+            assert unpacked.tolist() == values.tolist()
 
 
 @pytest.mark.parametrize("total", [0, -(2**39), 2**39 - 1])
@@ -326,6 +332,6 @@ async def test_ranges_with_different_value_sizes_give_the_exact_totals(site):
     upload.totals[::3] *= -1
     for start in range(0, upload.chunk_count, 3):
         totals = upload.totals.data.cast("B")[start * CHUNK_SIZE_BYTES : (start + 3) * CHUNK_SIZE_BYTES]
-        data, value_size_bytes = pack_values(totals, 1 + start % 8)
+        data, value_size_bytes = pack_totals(totals, 1 + start % 8)
         await upload.send_range(start, start + 3, data=data, value_size_bytes=value_size_bytes)
     assert await upload.read_noise(await upload.release()) == list_expected_noise(1)

@@ -1,9 +1,12 @@
 """Checkpoints and evictions of the accumulator's sums, which no client causes and which lose no row."""
 
+import contextlib
 import datetime
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -86,6 +89,46 @@ def test_third_window_evicts_the_oldest_only_once_that_is_flushed(tmp_path: Path
         add_unit(sums, windows[2])
     assert sums.collect_metrics()["accumulator_open_sums"] == 2
     assert [count_stored_units(tmp_path, window) for window in windows] == [1, 0, 0]
+
+
+def test_concurrent_windows_take_turns_in_the_memory_of_two(tmp_path: Path) -> None:
+    def add_units(window: datetime.date) -> None:
+        barrier.wait()
+        unit_count = 0
+        while unit_count < 3:
+            with contextlib.suppress(OutdatedSumError):
+                add_unit(sums, window)
+                unit_count += 1
+            open_counts.append(sums.collect_metrics()["accumulator_open_sums"])
+
+    def load_slowly(*arguments: Any) -> StoredSum:
+        """Without a reservation, all five loads meet here."""
+        with contextlib.suppress(threading.BrokenBarrierError):
+            load_barrier.wait(0.2)
+        return StoredSum(*arguments)
+
+    sums, windows = create_sums(tmp_path), [WINDOW + datetime.timedelta(days) for days in range(5)]
+    barrier, load_barrier, open_counts = threading.Barrier(5), threading.Barrier(5), []
+    with (
+        mock.patch.multiple(
+            open_sums, _MAX_TOTALS_SIZE_BYTES=0, SUM_IDLE_SECONDS=0.05, StoredSum=load_slowly
+        ),
+        ThreadPoolExecutor(5) as executor,
+    ):
+        list(executor.map(add_units, windows))
+    sums.write_checkpoints(is_stopping=True)
+    assert max(open_counts) == 2
+    assert [count_stored_units(tmp_path, window) for window in windows] == [3] * 5
+
+
+def test_sum_is_not_evicted_during_the_upload_of_its_first_row(tmp_path: Path) -> None:
+    sums, windows = create_sums(tmp_path), [WINDOW + datetime.timedelta(days) for days in range(3)]
+    with mock.patch.multiple(open_sums, _MAX_TOTALS_SIZE_BYTES=0, SUM_TIME_SLICE_SECONDS=0):
+        with sums.use_sum(sums.open_sum(windows[0], "gradients").running.id) as stored:
+            for window in windows[1:]:
+                add_unit(sums, window)
+            assert sums.get_sum(stored.running.id) is stored
+        assert count_stored_units(tmp_path, windows[1]) == 1
 
 
 def test_plan_that_the_gate_cannot_confirm_never_starts_a_window_again(tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import socketserver
+import struct
 import subprocess
 import sys
 import threading
@@ -18,8 +19,9 @@ import msgspec
 from egressgate.errors import InputError
 from egressgate.releaser.accumulator import relay
 from egressgate.releaser.accumulator.messages import MAX_MESSAGE_SIZE_BYTES, OutdatedSumError
-from egressgate.releaser.accumulator.relay import REPLY_HEAD, REQUEST_HEAD, receive_bytes, receive_data
+from egressgate.releaser.accumulator.relay import REPLY_HEAD, REQUEST_HEAD, receive_bytes
 from egressgate.releaser.accumulator.service import AccumulatorService
+from egressgate.releaser.accumulator.timing import UPLOAD_POLL_SECONDS
 from egressgate.transport.config import TlsConfig, parse_address
 from egressgate.transport.error_body import encode_exception
 from egressgate.transport.interfaces import Response
@@ -136,19 +138,27 @@ class TrainerListener(socketserver.ThreadingTCPServer):
     def _serve_request(
         self, connection: socket.socket, path: str, message_size_bytes: int, unread_size_bytes: int
     ) -> Response:
-        def read_data(output: memoryview) -> None:
+        def read_data(output: memoryview) -> int:
             nonlocal unread_size_bytes
             if len(output) > unread_size_bytes:
                 raise InputError("the body is shorter than its message and its cells")
             try:
-                unread_size_bytes -= len(receive_data(connection, output))
+                if not (size_bytes := connection.recv_into(output, 0, socket.MSG_WAITALL)):
+                    raise _BrokenRequestError
+            except BlockingIOError:
+                return 0
             except OSError:
                 raise _BrokenRequestError from None
+            unread_size_bytes -= size_bytes
+            return size_bytes
 
+        _set_receive_timeout(connection, UPLOAD_POLL_SECONDS)
         try:
             if message_size_bytes > MAX_MESSAGE_SIZE_BYTES:
                 raise InputError(f"the message exceeds the limit of {MAX_MESSAGE_SIZE_BYTES:,} bytes")
-            read_data(message := memoryview(bytearray(message_size_bytes)))
+            message = remainder = memoryview(bytearray(message_size_bytes))
+            while remainder:
+                remainder = remainder[read_data(remainder) :]
             reply = self._service.handle_request(path, bytes(message), read_data)
             response = Response(HTTPStatus.OK, msgspec.msgpack.encode(reply), {})
         except OutdatedSumError:
@@ -159,7 +169,14 @@ class TrainerListener(socketserver.ThreadingTCPServer):
             response = encode_exception(error)
         while unread_size_bytes:
             read_data(memoryview(bytearray(min(unread_size_bytes, _DISCARD_SIZE_BYTES))))
+        _set_receive_timeout(connection, 0)
         return response
+
+
+def _set_receive_timeout(connection: socket.socket, seconds: float) -> None:
+    """Unlike `settimeout`, this keeps the socket blocking, so one call can fill a whole row. 0 removes it."""
+    timeval = struct.pack("ll", *divmod(round(seconds * 10**6), 10**6))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
 
 
 class _BrokenRequestError(Exception):

@@ -6,7 +6,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
@@ -18,9 +18,14 @@ from egressgate.releaser.accumulator.messages import OutdatedSumError
 from egressgate.releaser.accumulator.part_slots import open_slot
 from egressgate.releaser.accumulator.rows import RegisterReader, TablePlan
 from egressgate.releaser.accumulator.stored_sum import StoredSum, SumSettings
-from egressgate.releaser.accumulator.timing import CHECKPOINT_INTERVAL_SECONDS
+from egressgate.releaser.accumulator.timing import (
+    CHECKPOINT_INTERVAL_SECONDS,
+    SUM_IDLE_SECONDS,
+    SUM_TIME_SLICE_SECONDS,
+)
 from egressgate.releaser.parts.summed_format import PartScope, get_summed_part_name
 from egressgate.releaser.stores.locations import resolve_location
+from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 # Two windows of each table always stay, for the hours around midnight. Further ones stay within these limits.
 _MIN_WINDOW_COUNT, _MAX_SUM_COUNT, _MAX_TOTALS_SIZE_BYTES = 2, 256, 512 * 2**20
@@ -39,6 +44,19 @@ class _SumHolder:
     )  # Held to load, check, flush or drop the sum.
     stored: StoredSum | None = None
     use_time_seconds: float = 0.0
+    load_time_seconds: float = 0.0
+    loaded_unit_count: int = 0
+    upload_count: int = 0  # Of the rows that are arriving.
+
+    def may_be_evicted(self) -> bool:
+        """A sum in use gets a time slice and at least one row, so that concurrent windows all advance."""
+        if (stored := self.stored) is None:
+            return False
+        now = time.monotonic()
+        is_slice_over = now >= self.load_time_seconds + SUM_TIME_SLICE_SECONDS
+        if self.upload_count:
+            return is_slice_over and stored.running.unit_count > self.loaded_unit_count
+        return is_slice_over or now >= self.use_time_seconds + SUM_IDLE_SECONDS
 
 
 class OpenSums:
@@ -48,7 +66,9 @@ class OpenSums:
         self._config, self._settings, self._fetch_plan = config, settings, fetch_plan
         self._options = config.get_read_options()
         self._registers = RegisterReader(self._options)
-        self._lock = threading.Lock()  # It guards the two mappings.
+        self._lock = threading.Lock()  # It guards the mappings, `_loads` and each `upload_count`.
+        self._loads: list[tuple[_SumHolder, int]] = []  # Those in progress, with the size of their totals.
+        self._reservation_lock = threading.Lock()  # Windows that wait for memory queue here.
         self._holders = WeakValueDictionary[PartScope, _SumHolder]()
         self._holders_by_id: dict[str, _SumHolder] = {}  # Of the loaded sums.
         self._counts = Counter[str]()
@@ -60,14 +80,22 @@ class OpenSums:
             with self._lock:
                 scope = PartScope(self._config.site, window, table)
                 holder = self._holders.setdefault(scope, _SumHolder())
-            if holder.stored is None:
-                self._drop_surplus_sums(VALUE_SIZE_BYTES * sum(query.size for query in plan.queries))
-            with suppress(OutdatedSumError), holder.lock, self._drop_if_outdated(holder):
-                if holder.stored is None:
+            size_bytes, is_new = (
+                VALUE_SIZE_BYTES * sum(query.size for query in plan.queries),
+                not holder.stored,
+            )
+            with (
+                self._reserve_memory(holder, size_bytes) if is_new else nullcontext(),
+                suppress(OutdatedSumError),
+                holder.lock,
+                self._drop_if_outdated(holder),
+            ):
+                if holder.stored is not None:
+                    self._check_definitions(holder.stored, plan)
+                    holder.stored.check_part()
+                    return holder.stored
+                if is_new:
                     return self._load_sum(holder, scope, plan)
-                self._check_definitions(holder.stored, plan)
-                holder.stored.check_part()
-                return holder.stored
         raise UnavailableError(
             f"the summed part of {window} changed {_MAX_LOAD_COUNT} times while it was read"
         )
@@ -80,6 +108,20 @@ class OpenSums:
         holder.use_time_seconds = time.monotonic()
         stored.check_seal()
         return stored
+
+    @contextmanager
+    def use_sum(self, sum_id: str) -> Iterator[StoredSum]:
+        """Like `get_sum`, for the upload of a row, during which the sum is not idle."""
+        with self._lock:
+            if (holder := self._holders_by_id.get(sum_id)) is None:
+                raise OutdatedSumError
+            holder.upload_count += 1
+        try:
+            yield self.get_sum(sum_id)
+        finally:
+            with self._lock:
+                holder.use_time_seconds = time.monotonic()
+                holder.upload_count -= 1
 
     def check_sum(self, sum_id: str) -> StoredSum:
         with self._lock_sum(stored := self.get_sum(sum_id)):
@@ -148,8 +190,9 @@ class OpenSums:
         except (OSError, InputError) as error:
             raise ActionNeededError(f"the accumulator cannot open the day {scope.window}: {error}") from None
         table_plan = TablePlan(plan, self._options, self._registers)
-        holder.stored = stored = StoredSum(scope, slot, table_plan, self._settings, confirm_plan)
-        holder.use_time_seconds = time.monotonic()
+        stored = StoredSum(scope, slot, table_plan, self._settings, confirm_plan)
+        holder.use_time_seconds = holder.load_time_seconds = time.monotonic()
+        holder.loaded_unit_count, holder.stored = stored.running.unit_count, stored
         with self._lock:
             self._holders_by_id[stored.running.id] = holder
         return stored
@@ -205,14 +248,38 @@ class OpenSums:
                 self._close_sum(holder.stored)
                 raise OutdatedSumError
 
-    def _drop_surplus_sums(self, new_size_bytes: int) -> None:
-        """Make room for one more sum. The least recently used go first, and each is flushed."""
-        holders = sorted(self._list_holders(), key=lambda holder: holder.use_time_seconds)
-        while len(holders) >= _MIN_WINDOW_COUNT * len(self._config.summed_tables):
-            size_bytes = sum(stored.running.size_bytes for holder in holders if (stored := holder.stored))
-            if len(holders) < _MAX_SUM_COUNT and size_bytes + new_size_bytes <= _MAX_TOTALS_SIZE_BYTES:
-                return
-            self._drop_sum(holders.pop(0))
+    @contextmanager
+    def _reserve_memory(self, holder: _SumHolder, size_bytes: int) -> Iterator[None]:
+        """Wait until one more sum fits. The least recently used go first, and each is flushed."""
+        with self._reservation_lock:
+            while not self._fits_memory(holder, size_bytes):
+                if candidates := list(filter(_SumHolder.may_be_evicted, self._list_holders())):
+                    self._drop_sum(min(candidates, key=lambda candidate: candidate.use_time_seconds))
+                else:
+                    time.sleep(POLL_INTERVAL_SECONDS)
+            with self._lock:
+                self._loads.append((holder, size_bytes))
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._loads.remove((holder, size_bytes))
+
+    def _fits_memory(self, new_holder: _SumHolder, new_size_bytes: int) -> bool:
+        with self._lock:
+            sizes_bytes = dict(self._loads) | {
+                holder: stored.running.size_bytes
+                for holder in self._holders_by_id.values()
+                if (stored := holder.stored)
+            }
+        return (
+            new_holder in sizes_bytes
+            or len(sizes_bytes) < _MIN_WINDOW_COUNT * len(self._config.summed_tables)
+            or (
+                len(sizes_bytes) < _MAX_SUM_COUNT
+                and sum(sizes_bytes.values()) + new_size_bytes <= _MAX_TOTALS_SIZE_BYTES
+            )
+        )
 
     @contextmanager
     def _drop_if_outdated(self, holder: _SumHolder) -> Iterator[None]:
@@ -221,7 +288,7 @@ class OpenSums:
             yield
         except OutdatedSumError:
             if (stored := holder.stored) is not None:
-                stored.running.set_closed(True)
+                stored.running.free_totals()
                 holder.stored = None
                 with self._lock:
                     del self._holders_by_id[stored.running.id]

@@ -54,7 +54,7 @@ class RunningSum:
             for digest, query in sorted(plan.queries.items(), key=lambda item: -item[1].size)
         }
         self._diagnostics = dict.fromkeys(plan.queries, QueryDiagnostics(0, {}, 0, 0))
-        self.is_damaged = False  # An addition failed halfway, so the totals must never be written.
+        self.is_damaged = False  # An addition failed halfway or the totals are freed, so none may be written.
 
     @property
     def unit_count(self) -> int:
@@ -87,6 +87,13 @@ class RunningSum:
         """A closed sum admits no row, so one more snapshot has them all."""
         with self._admission_lock:
             self._is_closed = is_closed
+
+    def free_totals(self) -> None:
+        """End a discarded sum, to which running requests may still refer."""
+        self.set_closed(True)
+        with self._totals_lock:
+            self._totals, self.is_damaged = {}, True
+            self._add_pending_rows()  # That releases their buffers.
 
     def admit_row(self, row: AdmittedRow) -> bytes | None:
         """Return the record of the unit's earlier row, or None if `row` now awaits `add_pending_rows`."""

@@ -3,7 +3,6 @@
 import hmac
 import logging
 from collections import Counter
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import TypeVar
@@ -13,16 +12,16 @@ import msgspec
 from egressgate.errors import InputError, NotFoundError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.accumulator import messages
-from egressgate.releaser.accumulator.buffers import BufferPool
+from egressgate.releaser.accumulator.buffers import BufferPool, ReadData
 from egressgate.releaser.accumulator.messages import UnitsReply, UnitStatus
 from egressgate.releaser.accumulator.open_sums import OpenSums
 from egressgate.releaser.accumulator.rows import TablePlan
 from egressgate.releaser.accumulator.running_sum import AdmittedRow, RunningSum
+from egressgate.releaser.accumulator.stored_sum import StoredSum
 from egressgate.releaser.parts.summed_format import UNIT_HASH_SIZE_BYTES, compute_unit_hash
 from egressgate.releaser.parts.tensor_format import CELL_ALIGNMENT_BYTES, CellLayout, EncodedCell
 
 Request = TypeVar("Request")
-ReadData = Callable[[memoryview], None]  # Fills its argument with the next bytes of the request's body.
 
 # The row buffers hold six rows of bfloat16: one for each of four trainers, and two that are being added.
 _BUFFER_BYTES_PER_VALUE, _MIN_BUFFER_LIMIT_BYTES = 12, 256 * 2**20
@@ -47,7 +46,9 @@ class AccumulatorService:
                 return self._find_units(_decode_request(message, messages.FindUnitsRequest))
             case messages.ADD_ROW_PATH:
                 try:
-                    return self._add_row(_decode_request(message, messages.AddRowRequest), read_data)
+                    request = _decode_request(message, messages.AddRowRequest)
+                    with self._sums.use_sum(request.sum_id) as stored:
+                        return self._add_row(stored, request, read_data)
                 except InputError:
                     self._row_counts["refused"] += 1
                     raise
@@ -91,24 +92,25 @@ class AccumulatorService:
         unit_id = hmac.digest(self._unit_hash_key, b"unit id\n" + unit_key, "sha256")
         return UnitStatus(unit_id[:UNIT_HASH_SIZE_BYTES], record)
 
-    def _add_row(self, request: messages.AddRowRequest, read_data: ReadData) -> UnitsReply:
+    def _add_row(self, stored: StoredSum, request: messages.AddRowRequest, read_data: ReadData) -> UnitsReply:
         # 1. Receive and check the row. Until it is admitted, a failure leaves no trace.
-        stored = self._sums.get_sum(request.sum_id)
         running = stored.running
         offsets = _compute_cell_offsets(request.cells, running.plan)
         limit_bytes = _BUFFER_BYTES_PER_VALUE * sum(running.plan.vector_lengths.values())
         buffer_pool = self._buffer_pools.setdefault(stored.scope.table, BufferPool())
-        buffer, release_buffer = buffer_pool.acquire_buffer(
-            offsets[-1], max(limit_bytes, _MIN_BUFFER_LIMIT_BYTES)
+        spans = [
+            range(offset, offset + cell.size_bytes)
+            for cell, offset in zip(request.cells, offsets, strict=False)
+        ]
+        buffer, release_buffer = buffer_pool.receive_row(
+            spans, offsets[-1], max(limit_bytes, _MIN_BUFFER_LIMIT_BYTES), read_data
         )
         with ExitStack() as cleanup:
             cleanup.callback(release_buffer)
             cells = [
-                EncodedCell(layout, buffer[offset : offset + layout.size_bytes], False)
-                for layout, offset in zip(request.cells, offsets, strict=False)
+                EncodedCell(layout, buffer[span.start : span.stop], False)
+                for layout, span in zip(request.cells, spans, strict=True)
             ]
-            for cell in cells:
-                read_data(cell.data)
             row = running.plan.clip_row(request.line, cells, request.omitted_tensors)
 
             # 2. Admit it. From now on its unit counts, and the next snapshot has it, unless the sum is lost.

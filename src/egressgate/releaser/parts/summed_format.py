@@ -1,25 +1,30 @@
 """The summed part: one signed snapshot of a table's clipped totals. docs/accumulator.md has the layout.
 
 A part has each query's totals, the unit records, the index and a trailer. The accumulator signs the index,
-which has a digest of every other block. This module needs neither NumPy nor pyarrow.
+which has a digest of every other block. A block stores its int64 values in the fewest bytes that hold them
+all, which about halves the time of a flush and of a read. This module needs neither NumPy nor pyarrow.
 """
 
 import datetime
 import hashlib
 import hmac
+import itertools
 import struct
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from typing import Annotated, BinaryIO, NamedTuple
+from typing import Annotated, BinaryIO, NamedTuple, TypeVar
 
 import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError, VerificationError
+from egressgate.privacy._payload import pack_values, unpack_values
+from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.parts.part_format import SUMMED_PART_SUFFIX
 from egressgate.releaser.results import QueryDiagnostics
 from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
+from egressgate.releaser.sums.memory import map_memory
 from egressgate.tlog.keys import SigningKey, VerifierKey
 
 SUMMED_PART_FORMAT = 1
@@ -30,10 +35,11 @@ _MAGIC = b"EGPS"
 _SIGNATURE_PREFIX = b"egressgate summed part\n"
 _BLOCK_SIZE_BYTES = 4 * 2**20
 _MAX_INDEX_SIZE_BYTES = 16 * 2**20
-_MAX_UNVERIFIED_BLOCK_COUNT = 8
+_MAX_PENDING_BLOCK_COUNT = 8
 # The magic, the format, the size of the index, its signature, and 8 bytes for `add_nonce`.
 _TRAILER = struct.Struct("<4sIQ64s8x")
 
+_Result = TypeVar("_Result")
 ReadRange = Callable[[int, int], bytes | memoryview]  # It takes a start and an end.
 
 
@@ -63,10 +69,19 @@ class UnitRules(msgspec.Struct, frozen=True, kw_only=True):
         )
 
 
+class PartBlock(msgspec.Struct, frozen=True, kw_only=True):
+    size_bytes: Annotated[int, msgspec.Meta(ge=1, le=_BLOCK_SIZE_BYTES)]
+    sha256: str
+
+
 class PartSection(msgspec.Struct, frozen=True, kw_only=True):
     offset: Annotated[int, msgspec.Meta(ge=0)]
-    size_bytes: Annotated[int, msgspec.Meta(ge=0)]
-    block_sha256: tuple[str, ...]
+    size_bytes: Annotated[int, msgspec.Meta(ge=0)]  # Before packing.
+    blocks: tuple[PartBlock, ...]
+
+    @property
+    def end_offset(self) -> int:
+        return self.offset + sum(block.size_bytes for block in self.blocks)
 
 
 class SummedQuery(msgspec.Struct, frozen=True, kw_only=True):
@@ -105,15 +120,24 @@ def compute_unit_hash(unit_hash_key: bytes, scope: PartScope, unit_key: bytes) -
 
 
 def write_sections(file: BinaryIO, contents: Sequence[memoryview], executor: Executor) -> list[PartSection]:
-    """Write `contents` to the empty `file`, while `executor` hashes them."""
-    digests = [executor.map(_hash_block, _divide_blocks(content)) for content in contents]
-    sections, offset = [], 0
-    for content, block_digests in zip(contents, digests, strict=True):
-        file.write(content)
-        sections.append(
-            PartSection(offset=offset, size_bytes=len(content), block_sha256=tuple(block_digests))
-        )
-        offset += len(content)
+    """Write `contents` to the empty `file`, while `executor` packs and hashes the following blocks."""
+
+    def pack_block(values: memoryview, buffer: memoryview) -> tuple[memoryview, PartBlock]:
+        data = buffer[: len(values) // VALUE_SIZE_BYTES * pack_values(values, buffer, 1)]
+        return data, PartBlock(size_bytes=len(data), sha256=_hash_block(data))
+
+    # They are aligned, for `O_DIRECT`. Each is free again once its block is written.
+    buffer_size_bytes = max(1, min(_BLOCK_SIZE_BYTES, max(map(len, contents))))
+    buffers = itertools.cycle(map_memory(buffer_size_bytes) for _ in range(_MAX_PENDING_BLOCK_COUNT + 1))
+    sections: list[PartSection] = []
+    for content in contents:
+        tasks = (executor.submit(pack_block, values, next(buffers)) for values in _divide_blocks(content))
+        blocks = []
+        for data, block in _collect_results(tasks):
+            file.write(data)
+            blocks.append(block)
+        offset = sections[-1].end_offset if sections else 0
+        sections.append(PartSection(offset=offset, size_bytes=len(content), blocks=tuple(blocks)))
     return sections
 
 
@@ -148,7 +172,7 @@ def read_index(read_range: ReadRange, size_bytes: int, key: VerifierKey, scope: 
             f"not of {scope.site}, {scope.window} and {scope.table!r}"
         )
     # 4. The sections end where the index starts. `read_section` verifies their content.
-    if index.units.offset + index.units.size_bytes + index_size_bytes != index_end:
+    if index.units.end_offset + index_size_bytes != index_end:
         raise InputError("the summed part does not have the size that its index states, so it is damaged")
     return index
 
@@ -156,24 +180,30 @@ def read_index(read_range: ReadRange, size_bytes: int, key: VerifierKey, scope: 
 def read_section(read_range: ReadRange, section: PartSection, output: memoryview, executor: Executor) -> None:
     """Fill `output` in the order of the file. Raise InputError unless every block has its signed digest."""
 
-    def store_block(block: memoryview, data: bytes | memoryview, expected_digest: str) -> None:
-        block[:] = data
-        if _hash_block(block) != expected_digest:
+    def unpack_block(data: bytes | memoryview, block: PartBlock, values: memoryview) -> None:
+        if _hash_block(data) != block.sha256:
             raise InputError("a block of the summed part does not match its signed digest, so it is damaged")
+        unpack_values(data, values)
 
-    tasks, offset = deque[Future[None]](), section.offset
-    for block, expected_digest in zip(_divide_blocks(output), section.block_sha256, strict=True):
-        data = read_range(offset, offset := offset + len(block))
-        tasks.append(executor.submit(store_block, block, data, expected_digest))
-        if len(tasks) > _MAX_UNVERIFIED_BLOCK_COUNT:
-            tasks.popleft().result()
-    for task in tasks:
-        task.result()
+    offsets = itertools.accumulate((block.size_bytes for block in section.blocks), initial=section.offset)
+    ranges = zip(itertools.pairwise(offsets), section.blocks, _divide_blocks(output), strict=True)
+    tasks = (
+        executor.submit(unpack_block, read_range(*span), block, values) for span, block, values in ranges
+    )
+    deque(_collect_results(tasks), maxlen=0)
+
+
+def _collect_results(tasks: Iterator[Future[_Result]]) -> Iterator[_Result]:
+    """Yield the results in order, with at most `_MAX_PENDING_BLOCK_COUNT` further tasks started."""
+    pending = deque(itertools.islice(tasks, _MAX_PENDING_BLOCK_COUNT))
+    while pending:
+        pending.extend(itertools.islice(tasks, 1))
+        yield pending.popleft().result()
 
 
 def _divide_blocks(content: memoryview) -> Iterator[memoryview]:
     return (content[start : start + _BLOCK_SIZE_BYTES] for start in range(0, len(content), _BLOCK_SIZE_BYTES))
 
 
-def _hash_block(block: memoryview) -> str:
+def _hash_block(block: bytes | memoryview) -> str:
     return hashlib.sha256(block).hexdigest()

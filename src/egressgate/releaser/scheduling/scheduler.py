@@ -107,7 +107,7 @@ class Scheduler:
             has_valid_rows=config.ambiguous_rows == "never",
             has_ambiguous_rows=config.ambiguous_rows == "skip",
         )
-        self._directories = DayDirectories(config.get_location())
+        self._directories = DayDirectories(config.get_location(), read_options.summed_table_names)
         self._sent_days = SentDays(sent_days_file)
         time = config.send_time
         self._send_offset_seconds = 3600 * time.hour + 60 * time.minute + time.second

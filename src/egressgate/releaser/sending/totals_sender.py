@@ -37,6 +37,13 @@ def needs_chunks(totals: Mapping[str, bytes]) -> bool:
     return sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
 
 
+def _pack_message(message: TotalsChunks) -> TotalsChunks:
+    output = memoryview(bytearray(len(message.data)))
+    value_size_bytes = pack_values(message.data, output, MIN_PACKED_VALUE_BYTES)
+    data = output[: len(output) // VALUE_SIZE_BYTES * value_size_bytes]
+    return replace(message, data=data, value_size_bytes=value_size_bytes)
+
+
 class TotalsSender:
     def __init__(
         self,
@@ -125,8 +132,7 @@ class TotalsSender:
             )
             has_whole_values = not (chunks.start * CHUNK_SIZE_BYTES | len(message.data)) % VALUE_SIZE_BYTES
             if has_whole_values and not upload.sha256:
-                data, value_size_bytes = pack_values(message.data, MIN_PACKED_VALUE_BYTES)
-                message = replace(message, data=memoryview(data), value_size_bytes=value_size_bytes)
+                message = _pack_message(message)
             return (await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)).indexes
 
         # A new leader discards the chunks in flight, so a failover costs them twice.

@@ -4,7 +4,7 @@ import datetime
 import functools
 import hashlib
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -29,7 +29,8 @@ class DayVersions(NamedTuple):
 class DayDirectories:
     """Every method blocks, and raises InputError if the file system fails."""
 
-    def __init__(self, location: Location) -> None:
+    def __init__(self, location: Location, summed_tables: Collection[str] = ()) -> None:
+        self._summed_tables = summed_tables
         self._location, self._calls = location, ClientCalls()
         self._store, self._root = resolve_location(location, calls=self._calls)
 
@@ -56,7 +57,7 @@ class DayDirectories:
         self, window: datetime.date, marker: Marker | None = None
     ) -> tuple[FileListing, DayVersions, FileVersions]:
         """Return the files to read, what `list_versions` would return, and the versions of all files."""
-        files = list_outcome_files(self._store, path := self._get_day_path(window))
+        files = list_outcome_files(self._store, path := self._get_day_path(window), self._summed_tables)
         files.window = window
         files.warnings += list_other_day_warnings(window, path, (file.path for file in files))
         all_versions = _hash_versions(path, files.entries).without_change_times

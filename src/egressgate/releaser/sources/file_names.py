@@ -11,7 +11,8 @@ from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, SUMMED_PART_S
 from egressgate.releaser.stores.marker import MARKER_FILE_NAME
 from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 
-FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable", "egsum"]
+# Only a summed table lists an "unknown" file, and no reader gets it.
+FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable", "egsum", "unknown"]
 
 _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     **dict.fromkeys((".parquet", ".parq", ".pq"), "parquet"),

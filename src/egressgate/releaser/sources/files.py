@@ -7,11 +7,12 @@ import datetime
 import io
 import os
 import posixpath
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
 from egressgate.errors import InputError
+from egressgate.releaser.parts.part_format import SUMMED_PART_SUFFIX
 from egressgate.releaser.sources import file_names
 from egressgate.releaser.sources.arrow_data import ArrowData, create_memory_file, is_arrow_data
 from egressgate.releaser.sources.checksums import Checksum
@@ -118,6 +119,7 @@ def find_outcome_files(
     *,
     window: datetime.date | None = None,
     allow_partial: bool = False,
+    summed_tables: Collection[str] = (),
 ) -> FileListing:
     """List the named files and the files under the named directories. A file named twice is listed once.
 
@@ -141,7 +143,7 @@ def find_outcome_files(
     for lookup in lookups:
         lookup.check_content()
     warnings = [] if window is None else _check_days(lookups, checker, window)
-    listing = build_listing(lookups, checker)
+    listing = build_listing(lookups, checker, summed_tables)
     listing.window, listing.warnings = window, warnings
     listing.unsealed_directories = _find_unsealed_directories(lookups, checker)
     if not listing and not any(lookup.marker for lookup in lookups):
@@ -181,16 +183,21 @@ def _list_locations(outcomes: object) -> list[Location]:
     return locations
 
 
-def list_outcome_files(store: Store, directory: str) -> FileListing:
+def list_outcome_files(store: Store, directory: str, summed_tables: Collection[str] = ()) -> FileListing:
     """List the outcome files of the day in `directory`, recursively and sorted by path. There may be none."""
     lookup, checker = Lookup(store, directory, directory, directory), ManifestChecker()
     run_lookups([lookup], are_directories=True)
     checker.check_scopes(list_inner_scopes(lookup))
-    return build_listing([lookup], checker)
+    return build_listing([lookup], checker, summed_tables)
 
 
-def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListing:
-    """Return the files of `lookups` that `checker` has not excluded."""
+def build_listing(
+    lookups: list[Lookup], checker: ManifestChecker, summed_tables: Collection[str] = ()
+) -> FileListing:
+    """Return the files of `lookups` that `checker` has not excluded.
+
+    Only the summed part of each of `summed_tables` is read, so no other file there is refused.
+    """
     listing, files_by_identity = FileListing(), dict[Hashable, OutcomeFile]()
     magic_formats = _read_magic_formats(selected_files := _select_files(lookups, checker))
     # A digest replaces Hadoop's checksum, which the readers' bytes cannot advance.
@@ -198,6 +205,18 @@ def build_listing(lookups: list[Lookup], checker: ManifestChecker) -> FileListin
         each.entry: each for each in sorted(checker.checksums, key=lambda each: each.algorithm != "crc")
     }
     for selected in selected_files:
+        entry, table = selected.entry, selected.find_table() if summed_tables else None
+        if (
+            table in summed_tables
+            and file_names.split_file_name(selected.named_path)[1] != SUMMED_PART_SUFFIX
+        ):
+            store = selected.lookup.store
+            listing.append(
+                OutcomeFile(
+                    store, entry.path, entry.size_bytes, entry.version, "unknown", None, {}, table=table
+                )
+            )
+            continue
         try:
             if selected.entry not in checker.sealed_entries:
                 _check_hidden_names(selected, magic_formats.get(selected.entry))

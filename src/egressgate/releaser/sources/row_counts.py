@@ -19,7 +19,7 @@ def count_rows(file: OutcomeFile, limit: int) -> int:
     try:
         with file.open_stream() as source:
             match file.format:
-                case "egsum":
+                case "egsum" | "unknown":
                     return 0
                 case "parquet":
                     return int(pq.read_metadata(source).num_rows)
