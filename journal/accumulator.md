@@ -81,8 +81,23 @@ Seconds to write, sync and rename 336 MB, over four to eight runs:
 | `O_DIRECT` through a buffer of 2 MiB | 0.47-0.95 | 0.14-0.17 |
 | **`O_DIRECT` from the totals** | 0.14-0.47 | 0.00-0.02 |
 
-Additions wait for that write, which saves a second copy of the totals. **A flush to MinIO on the same machine takes 2.0 to 2.5 s, and misses the target.** A conditional write is one request, which MinIO hashes and
-writes on one core. Storing int32 blocks where they fit would halve it, and was not built.
+Additions wait for that write, which saves a second copy of the totals. A flush to MinIO on the same machine took 2.0 to 2.5 s. A conditional write is one request, which MinIO hashes and
+writes on one core. So each block now stores its totals in the fewest bytes that hold them all.
+
+| `benchmarks.accumulator --units 100`, one run each at a load of 16 to 33 on 32 cores | int64 | Packed, here in 3 bytes |
+| --- | --- | --- |
+| The part, MB | 336 | 126 |
+| Three flushes to MinIO, s | 1.54, 2.13, 1.54 | 0.69, 0.66, 0.78 |
+| Sealing and reading there, s | 1.42 and 1.31 | 0.56 and 0.69 |
+| Three flushes to a disk, s | 0.17, 0.24, 0.24 | 0.14, 0.15, 0.16 |
+| Sealing and reading there, s | 0.25 and 0.32 | 0.10 and 0.10 |
+
+The part's size now depends on the totals' magnitude, as a day's files depend on its rows. It stays inside the site, and `releaser serve` hides the time of reading.
+
+## More windows than memory
+
+Five trainers that opened five windows at once kept five sums, in 2.2 GiB, because a load in progress was not counted. A load now reserves its memory first.
+Evicting at once would let each window evict another before its first row, so a sum in use keeps its memory for 5 s and one row. A discarded sum frees its totals at once, although a running upload still refers to it.
 
 ## Reading gradient files
 

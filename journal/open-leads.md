@@ -29,9 +29,9 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. The cause is unproven |
 | Uploads | A proxy that silently stalls large bodies cost 31 s and about five copies. While forwarding is slow, gates repeat 6 to 12% of their bytes after a probe |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
-| Gate | Seven abandoned uploads of 42 million totals took a leader to 403 MiB, and delayed the next release by 40 s. OpenDP's variable time is now part of the latency that the vendor sees |
+| Gate | OpenDP's variable time is now part of the latency that the vendor sees |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
-| Accumulator | Five concurrent windows kept five sums, in 2.2 GiB. `policy approve-plan` does not warn of a changed cadence. GCS, Azure, NFS and `gate recover` are untried |
+| Accumulator | GCS, Azure, NFS and `gate recover` are untried |
 | Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
 | Models | Earlier versions' states are never deleted: 1.1 GB for each version and replica, at 42 million values under Adam. `model publish` peaks at 2,780 MiB there. A merge may saturate weights that overflow their type |
 | Merges | One stale wide release can make a first merge without `model init` choose float32. After an erasure in mid-merge, the message says that the gate refills the file |
@@ -121,7 +121,6 @@ Independent testers (models) saw these once, or read them in the code. None has 
 
 - No independent tester or review: `--accept-branch` (simulator only), and the finished payload writes.
 - `outcomes import`: the container image was not built with the new lock, and pyiceberg has no wheel for Python 3.15. It calls two private functions of pyiceberg. Untested: ORC files, partition transforms, catalogs other than SQL, and the memory of wide vectors. Table URLs ignore federated Google credentials.
-- `benchmarks/alternatives/early-upload-and-spacing.patch` took `releaser serve` on the worst link from 4.2 to 5.0 s to 3.4 to 3.9 s, with 12 to 14 sites on a loaded machine. It is not applied: totals must be ready 1 s earlier, and it had no independent tester.
 - A shard's event loop spends 34% in TLS, 10% verifying requests and 7.5% in `SegmentReader.find_file`, which reads the log record again for each chunk.
 
 ## Beside the fixes of 0.6.0

@@ -8,8 +8,9 @@
 
 **Fix.** Two buffers always fit, and each table has its own pool.
 
-**Open.** Two stalled float64 uploads, three of float32 or six of bfloat16 still fill a pool, and a slow upload is never ended. Ending the slowest upload for a waiting one would remove that.
+Two stalled float64 uploads, three of float32 or six of bfloat16 still filled a pool. So an upload that has taken 2 s now moves to a temporary file while another waits.
+Ending the slowest upload was rejected: a waiting trainer may be as slow, so the two would end each other, and a fast one would starve a slow one.
 
-**Test.** `test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another`. `test_two_stalled_uploads_block_no_row` is expected to fail.
+**Test.** `test_stalled_upload_blocks_no_row_of_its_own_table_or_of_another`, `test_two_stalled_uploads_block_no_row` and `test_row_buffers.py`.
 
 **Cost.** 16 bytes for each value in place of 12, for float64 rows only.

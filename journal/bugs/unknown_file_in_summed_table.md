@@ -6,6 +6,6 @@
 
 **Cause.** The listing refuses an unknown format in any table, and does not know which tables are summed.
 
-**Open.** The listing needs the site's `summed_tables`, so that it can list those tables' other files without describing them.
+**Fix.** The listing gets the site's `summed_tables`, and lists those tables' other files without describing them.
 
-**Test.** `test_file_of_an_unknown_format_in_a_summed_table_holds_back_no_day` is expected to fail.
+**Test.** `test_file_of_an_unknown_format_in_a_summed_table_holds_back_no_day`.
