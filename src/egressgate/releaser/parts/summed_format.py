@@ -19,12 +19,12 @@ import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError, VerificationError
 from egressgate.privacy._payload import pack_values, unpack_values
+from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.parts.part_format import SUMMED_PART_SUFFIX
 from egressgate.releaser.results import QueryDiagnostics
 from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
-from egressgate.releaser.sums.memory import map_memory
 from egressgate.tlog.keys import SigningKey, VerifierKey
 
 SUMMED_PART_FORMAT = 1
@@ -128,7 +128,7 @@ def write_sections(file: BinaryIO, contents: Sequence[memoryview], executor: Exe
 
     # They are aligned, for `O_DIRECT`. Each is free again once its block is written.
     buffer_size_bytes = max(1, min(_BLOCK_SIZE_BYTES, max(map(len, contents))))
-    buffers = itertools.cycle(map_memory(buffer_size_bytes) for _ in range(_MAX_PENDING_BLOCK_COUNT + 1))
+    buffers = itertools.cycle(allocate_buffer(buffer_size_bytes) for _ in range(_MAX_PENDING_BLOCK_COUNT + 1))
     sections: list[PartSection] = []
     for content in contents:
         tasks = (executor.submit(pack_block, values, next(buffers)) for values in _divide_blocks(content))
