@@ -95,7 +95,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The node is down. Do not reboot another member of its group."
+          summary: "The node is down. Run `node check-stop` before you reboot another member of its group."
           runbook_url: docs/runbooks.md#a-node-is-down
       - alert: EgressgateNoLeader
         expr: max by (job, group) (egressgate_raft_is_leader) == 0
@@ -111,12 +111,26 @@ groups:
         annotations:
           summary: "No replica of the shard reaches a verified majority, so it accepts nothing."
           runbook_url: docs/runbooks.md#a-node-is-down
+      - alert: EgressgateGroupAwaitsMember
+        expr: max by (job, group) (egressgate_awaited_members) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The running replicas have rebooted or are excluded, and wait for one that is down. Start it, or run `egressgate node exclude NODE --disks-not-restored` if no disk was restored."
+          runbook_url: docs/runbooks.md#a-node-is-down
+      - alert: EgressgateMemberExcluded
+        expr: max by (job, group) (egressgate_excluded_members) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group has excluded a silent member, and tolerates one failure fewer until that returns or is replaced."
+          runbook_url: docs/runbooks.md#a-node-is-down
       - alert: EgressgateReplicaUnverified
         expr: egressgate_raft_is_verified == 0 or egressgate_shard_is_verified == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The replica was rebooted or restored, and waits until every member of its group is up."
+          summary: "The replica was rebooted or restored, and waits until every included member of its group is up."
           runbook_url: docs/runbooks.md#a-node-is-down
       - alert: EgressgateNodeNotReady
         expr: egressgate_ready == 0

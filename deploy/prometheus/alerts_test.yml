@@ -24,6 +24,19 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="EgressgateShardNoQuorum",group="b"}', value: 1}]
+  - name: a group alerts once if it waits for a member, and warns if it has excluded one
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_awaited_members{group="a",instance="0"}', values: "1x20"}
+      - {series: 'egressgate_awaited_members{group="a",instance="1"}', values: "1x20"}
+      - {series: 'egressgate_awaited_members{group="b",instance="2"}', values: "0x20"}
+      - {series: 'egressgate_excluded_members{group="b",instance="2"}', values: "1x20"}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="EgressgateGroupAwaitsMember",group="a"}', value: 1}
+          - {labels: '{alertname="EgressgateMemberExcluded",group="b"}', value: 1}
   - name: a stalled witness quorum alerts, and a growing log that is always slightly ahead does not
     interval: 1m
     input_series:

@@ -208,6 +208,9 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
     findings.checks += run_event_loop(_check_replicas(owner))
+    findings.checks += run_event_loop(
+        doctor_checks.check_membership(owner.config.tls, owner.config.gate_urls)
+    )
     chain = owner.archive.read_chain()
     for source in ("replicas", "auditor", "owner"):  # The owner confirms withdrawals and revocations itself.
         findings.add_roster_destinations(source, chain)
@@ -286,6 +289,7 @@ def _examine_replica(config: GateConfig) -> _Findings:
     host, _ = parse_address(config.peer_addresses[config.member_id])
     url = Address(host, parse_address(config.listen)[1]).url
     findings.checks.append(run_event_loop(doctor_checks.check_served_certificate(config.tls, url)))
+    findings.checks += run_event_loop(doctor_checks.check_membership(config.tls, [url]))
     # A replica that is not serving yet has only the roster that the site joined with.
     chain = _fetch_chain(findings, config.tls, [url]) or verify_chain(
         read_json_file(config.bootstrap_file, Bootstrap).roster_notes

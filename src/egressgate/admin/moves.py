@@ -96,7 +96,7 @@ def move_node(
     with hold_lock(config_file.parent / "lock"):
         # 1. Check the request, and that the old copy cannot run.
         organisation = RosterEditor(config_file).organisation
-        old = _find_node(organisation.layout, name)
+        old = find_node(organisation.layout, name)
         if old.role == "accumulator":
             raise InputError(
                 "an accumulator has no data to move; run `site add-accumulator` with its new address"
@@ -107,7 +107,7 @@ def move_node(
                 f"`vendor remove-ingest {old.name}`"
             )
         layout = _replace_address(organisation.layout, old.address, address)
-        new = _find_node(layout, name)
+        new = find_node(layout, name)
         old_tls = load_config(organisation.get_config_file(old), NodeFilesConfig).tls
         direct_sites = []
         if isinstance(layout, VendorLayout):
@@ -218,7 +218,7 @@ def _refuse_repeated_move(organisation: Organisation, node: NodeLayout, tls: Tls
         )
 
 
-def _find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:
+def find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:
     for node in layout.list_nodes():
         if name in (node.name, node.directory_name):
             return node

@@ -6,9 +6,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api.exclusion import READ_MEMBERSHIP, MembershipReport
 from egressgate.api.log import Empty
 from egressgate.api.node_status import CHECK_STOP, READ_BUILD_INFO, StopVerdict
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.node.event_loop import run_event_loop
 from egressgate.provision.layout import Address
 from egressgate.transport.certificates import read_identity
@@ -39,6 +40,14 @@ def check_stop(config_file: Path, timeout_seconds: float) -> tuple[str, StopVerd
         return config.name, call_own_node(config, CHECK_STOP, timeout_seconds)
     except UnavailableError as error:
         raise UnavailableError(f"it is unknown whether {config.name} can reboot: {error}") from error
+
+
+def read_membership(config_file: Path, timeout_seconds: float) -> MembershipReport:
+    """Return the node's view of its group. A witness, and a replica of 0.6.0, exclude nobody."""
+    try:
+        return call_own_node(load_config(config_file, _ListeningNodeConfig), READ_MEMBERSHIP, timeout_seconds)
+    except NotFoundError:
+        return MembershipReport(excluded_ids=())
 
 
 def get_local_address(listen: str) -> Address:

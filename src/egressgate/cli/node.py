@@ -1,12 +1,13 @@
-"""`egressgate node`: checking a node before a reboot, backing it up, and moving it."""
+"""`egressgate node`: checking a node before a reboot, and excluding, backing up and moving it."""
 
 from typing import Annotated
 
 import typer
 from msgspec.structs import asdict, replace
 
-from egressgate.admin import issued_serials, moves, node_status, retirement, roster_urls
+from egressgate.admin import exclusion, issued_serials, moves, node_status, retirement, roster_urls
 from egressgate.admin.roster_changes import RosterEditor
+from egressgate.api.exclusion import describe_members, describe_stall
 from egressgate.cli import node_backup
 from egressgate.cli.common import (
     ConfigOption,
@@ -24,7 +25,9 @@ from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
-app = create_app("Check a node before a reboot, back it up, or move it: stop, retire, then move it.")
+app = create_app(
+    "Check a node before a reboot, exclude it, back it up, or move it: stop, retire, then move it."
+)
 app.command(
     "backup", epilog=format_example("egressgate node backup --output gate-0.tar --config gate-0/node.toml")
 )(node_backup.write_backup)
@@ -47,10 +50,47 @@ def check_stop(
     name, verdict = node_status.check_stop(config, timeout_seconds)
     summary = f"{name} can reboot now" if verdict.is_safe else f"A reboot of {name} would stop its group"
     lines = [f"  {each.peer}: {each.unavailable_reason or 'available'}" for each in verdict.peers]
-    print_result(
-        {"node": name} | asdict(verdict), "\n".join([f"{summary}: {verdict.reason}.", *lines]), is_json
-    )
+    report = node_status.read_membership(config, timeout_seconds)
+    if report.awaited_ids:
+        verdict = replace(verdict, reason=f"{verdict.reason}; {describe_stall(report.awaited_ids)}")
+    elif report.excluded_ids:
+        lines.append(
+            f"The group has excluded {describe_members(report.excluded_ids)}, so it resumes by itself after "
+            "a reboot of the others."
+        )
+    result = {"node": name} | asdict(verdict) | asdict(report)
+    print_result(result, "\n".join([f"{summary}: {verdict.reason}.", *lines]), is_json)
     raise typer.Exit(0 if verdict.is_safe else RefusedError.exit_code)
+
+
+@app.command(
+    "exclude",
+    epilog=format_example("egressgate node exclude gate-2 --disks-not-restored --config acme/owner.toml"),
+)
+def exclude_node(
+    name: Annotated[str, typer.Argument(metavar="NODE", help="The name of its directory.")],
+    config: ConfigOption,
+    are_disks_intact: Annotated[
+        bool,
+        typer.Option(
+            "--disks-not-restored", help="No running member's disk was restored, emptied or rolled back."
+        ),
+    ] = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Let a majority of replicas that have rebooted continue without one that is down.
+
+    Give it owner.toml or operator.toml. It excludes every member that does not answer. Each is readmitted by
+    itself when it returns.
+    """
+    if not are_disks_intact:
+        raise InputError(
+            "a replica cannot tell a reboot from the restore of a disk snapshot, which can undo a stop or a "
+            "charge; pass --disks-not-restored if no running member's disk was restored"
+        )
+    result = exclusion.exclude_node(config, name, timeout_seconds)
+    print_result(result, f"{result.group} continues without {', '.join(result.excluded)}.", is_json)
 
 
 @app.command("retire", epilog=format_example("egressgate node retire --config witness-0/node.toml"))

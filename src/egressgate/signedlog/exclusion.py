@@ -103,7 +103,16 @@ class MemberExcluder:
     async def exclude_member(self, message: ExclusionRequest, _: Request | None = None) -> MembershipReport:
         """Make the members that answer the included ones. The statement binds only these incarnations."""
         node = self._node
-        statuses = await self._fetch_statuses(range(node.member_count), PEER_TIMEOUT_SECONDS)
+        loop, timing = asyncio.get_running_loop(), self._timing
+        end_time, other_ids = (
+            loop.time() + PEER_TIMEOUT_SECONDS,
+            set(range(node.member_count)) - {message.member_id},
+        )
+        while True:  # The others may have just started.
+            statuses = await self._fetch_statuses(range(node.member_count), timing.election_timeout_seconds)
+            if other_ids <= statuses.keys() or loop.time() >= end_time:
+                break
+            await asyncio.sleep(timing.heartbeat_seconds)
         restored_ids = [member_id for member_id, status in statuses.items() if status.is_restored]
         check_forced_exclusion(message.member_id, node.member_count, statuses, restored_ids)
         if not any(status.has_feature_record for status in statuses.values()):

@@ -62,7 +62,8 @@ async def delete_unapplied_files(collector):
     replica = collector._replica
     names = {file.name for leaf in replica.store.files.leaves for file in leaf.files}
     if replica.node.is_verified:
-        await replica.payloads.delete_files(sorted(set(replica.payloads.list_names()) - names))
+        unapplied_names = collector._list_names(replica.node.iterate_records(replica.node.applied_index + 1))
+        await replica.payloads.delete_files(sorted(unapplied_names - names))
 
 
 def check_files_only_after_start(driver):

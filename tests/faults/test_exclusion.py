@@ -1,0 +1,156 @@
+"""Reboots and power cuts beside a dead replica of every group, under load."""
+
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from tests.faults.scenario import GATE, GROUPS, Scenario
+from tests.support.cluster import run_cli, wait_until
+
+CreateScenario = Callable[..., Scenario]
+
+COMMAND = "egressgate node exclude NODE --disks-not-restored"
+MAX_RESUME_SECONDS = 5.0
+DEAD_NAMES = [f"{group}-0" for group in GROUPS]
+
+
+def list_names(*member_ids: int) -> list[str]:
+    return [f"{group}-{member_id}" for group in GROUPS for member_id in member_ids]
+
+
+def get_node_config(scenario: Scenario, name: str) -> Path:
+    return scenario.cluster.directory / scenario.cluster.topology.select_by_name([name])[0].config_file
+
+
+def set_exclusion_timeout(scenario: Scenario, timeout_seconds: float) -> None:
+    cluster, names = scenario.cluster, [node.name for node in scenario.cluster.nodes if node.group]
+    cluster.kill_nodes(*names)
+    for name in names:
+        path = get_node_config(scenario, name)
+        path.write_text(f"exclusion_timeout_seconds = {timeout_seconds}\n{path.read_text()}")
+    cluster.restore_service()
+
+
+def start_nodes(scenario: Scenario, names: list[str]) -> None:
+    """Return once the last of them listens."""
+    scenario.cluster.start_nodes(names)
+    wait_until(lambda: all(scenario.cluster.get_metric(name, "ready") is not None for name in names))
+
+
+def wait_for_metric(scenario: Scenario, names: list[str], metric: str, expected: float) -> None:
+    wait_until(lambda: all(scenario.cluster.get_metric(name, metric) == expected for name in names))
+
+
+def require_prompt_progress(scenario: Scenario) -> None:
+    start_seconds = time.monotonic()
+    scenario.release()
+    release_seconds = time.monotonic() - start_seconds
+    print(f"a release was delivered after {release_seconds:.2f} s")
+    assert release_seconds < MAX_RESUME_SECONDS
+    scenario.merge()
+    assert scenario.audit().violations == []
+
+
+def require_readmission(scenario: Scenario) -> None:
+    scenario.cluster.restore_service()
+    wait_for_metric(
+        scenario, [node.name for node in scenario.cluster.nodes if node.group], "excluded_members", 0
+    )
+    scenario.verify_history()
+
+
+@pytest.mark.parametrize(("replica_count", "has_files"), [(3, False), (3, True), (5, False)])
+def test_survivors_reboot_in_turn_and_together_beside_a_dead_replica(
+    create_scenario: CreateScenario, replica_count: int
+) -> None:
+    scenario = create_scenario(site_count=1, replica_count=replica_count)
+    cluster = scenario.cluster
+    set_exclusion_timeout(scenario, 1)
+    scenario.start_load()
+    scenario.require_progress()
+    cluster.cut_power(*DEAD_NAMES)
+    survivors = [name for group in GROUPS for name in cluster.list_members(group) if name not in DEAD_NAMES]
+    wait_for_metric(scenario, survivors, "excluded_members", 1)
+    scenario.require_progress()
+    for names in (list_names(1), list_names(2), survivors):
+        cluster.cut_power(*names)
+        start_nodes(scenario, names)
+        require_prompt_progress(scenario)
+    cluster.replace_disks("empty", *list_names(1))
+    start_nodes(scenario, list_names(1))
+    scenario.require_progress()
+    require_readmission(scenario)
+
+
+def test_planned_reboot_excludes_a_dead_replica_before_the_timeout(create_scenario: CreateScenario) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster = scenario.cluster
+    scenario.start_load()
+    scenario.require_progress()
+    cluster.cut_power(*DEAD_NAMES)
+    # This check waits for the dead replica's reply for longer than a shutdown requires of its silence.
+    verdict = run_cli(
+        "node",
+        "check-stop",
+        "--config",
+        get_node_config(scenario, f"{GATE}-1"),
+        "--json",
+        expected_exit_code=3,
+    )
+    assert verdict.json["excluded_ids"] == []
+    for name in list_names(1):
+        cluster.signal_node(name, signal.SIGTERM)
+        cluster.wait_for_exit(name)
+        shutil.rmtree(cluster.topology.select_by_name([name])[0].runtime_directory)
+    start_nodes(scenario, list_names(1))
+    require_prompt_progress(scenario)
+    for group in GROUPS:
+        verdict = run_cli(
+            "node", "check-stop", "--config", get_node_config(scenario, f"{group}-1"), expected_exit_code=3
+        )
+        assert "member 0: excluded" in verdict.stdout and "resumes by itself" in verdict.stdout
+    checks = cluster.run_as("owner", "site", "doctor", expected_exit_code=None)["checks"]
+    assert any(check["status"] == "warning" and "excluded member 0" in check["detail"] for check in checks)
+    require_readmission(scenario)
+
+
+def test_power_cut_that_one_replica_does_not_survive_needs_one_command(
+    create_scenario: CreateScenario,
+) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster = scenario.cluster
+    scenario.start_load()
+    scenario.require_progress()
+    cluster.cut_power(*list_names(0, 1, 2))
+    start_nodes(scenario, list_names(1, 2))
+    wait_for_metric(scenario, list_names(1, 2), "awaited_members", 1)
+
+    owner, operator = ("--config", cluster.get_config("owner")), ("--config", cluster.operator_config)
+    for arguments in (
+        ("policy", "show", "--timeout", 1, *owner),
+        ("model", "list", "--timeout", 1, *operator),
+        ("site", "doctor", *owner),
+        *(("node", "check-stop", "--config", get_node_config(scenario, name)) for name in list_names(1)),
+    ):
+        result = run_cli(*arguments, expected_exit_code=None)
+        assert result.exit_code and COMMAND in " ".join((result.stdout + result.stderr).split()), arguments
+    for arguments, message in (
+        (("gate-0", *owner), "pass --disks-not-restored"),
+        (("gate-1", "--disks-not-restored", *owner), "member 1 is running"),
+        (("gate-7", "--disks-not-restored", *owner), "no node named"),
+        (("witness-0", "--disks-not-restored", *operator), "is no replica"),
+    ):
+        assert message in run_cli("node", "exclude", *arguments, expected_exit_code=2).stderr
+
+    for _ in range(2):  # A repetition changes nothing.
+        for role, name in zip(("owner", "operator", "operator"), DEAD_NAMES, strict=True):
+            assert cluster.run_as(role, "node", "exclude", name, "--disks-not-restored")["excluded"] == [name]
+        require_prompt_progress(scenario)
+    cluster.cut_power(*list_names(1, 2))
+    start_nodes(scenario, list_names(1, 2))
+    require_prompt_progress(scenario)
+    require_readmission(scenario)
