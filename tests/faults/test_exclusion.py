@@ -35,12 +35,6 @@ def set_exclusion_timeout(scenario: Scenario, timeout_seconds: float) -> None:
     cluster.restore_service()
 
 
-def start_nodes(scenario: Scenario, names: list[str]) -> None:
-    """Return once the last of them listens."""
-    scenario.cluster.start_nodes(names)
-    wait_until(lambda: all(scenario.cluster.get_metric(name, "ready") is not None for name in names))
-
-
 def wait_for_metric(scenario: Scenario, names: list[str], metric: str, expected: float) -> None:
     wait_until(lambda: all(scenario.cluster.get_metric(name, metric) == expected for name in names))
 
@@ -48,9 +42,7 @@ def wait_for_metric(scenario: Scenario, names: list[str], metric: str, expected:
 def require_prompt_progress(scenario: Scenario) -> None:
     start_seconds = time.monotonic()
     scenario.release()
-    release_seconds = time.monotonic() - start_seconds
-    print(f"a release was delivered after {release_seconds:.2f} s")
-    assert release_seconds < MAX_RESUME_SECONDS
+    assert time.monotonic() - start_seconds < MAX_RESUME_SECONDS
     scenario.merge()
     assert scenario.audit().violations == []
 
@@ -69,19 +61,20 @@ def test_survivors_reboot_in_turn_and_together_beside_a_dead_replica(
 ) -> None:
     scenario = create_scenario(site_count=1, replica_count=replica_count)
     cluster = scenario.cluster
-    set_exclusion_timeout(scenario, 1)
+    set_exclusion_timeout(scenario, 3)
     scenario.start_load()
     scenario.require_progress()
+    wait_for_metric(scenario, list_names(0, 1, 2), "excluded_members", 0)
     cluster.cut_power(*DEAD_NAMES)
     survivors = [name for group in GROUPS for name in cluster.list_members(group) if name not in DEAD_NAMES]
     wait_for_metric(scenario, survivors, "excluded_members", 1)
     scenario.require_progress()
     for names in (list_names(1), list_names(2), survivors):
         cluster.cut_power(*names)
-        start_nodes(scenario, names)
+        cluster.start_nodes(names)
         require_prompt_progress(scenario)
     cluster.replace_disks("empty", *list_names(1))
-    start_nodes(scenario, list_names(1))
+    cluster.start_nodes(list_names(1))
     scenario.require_progress()
     require_readmission(scenario)
 
@@ -106,7 +99,7 @@ def test_planned_reboot_excludes_a_dead_replica_before_the_timeout(create_scenar
         cluster.signal_node(name, signal.SIGTERM)
         cluster.wait_for_exit(name)
         shutil.rmtree(cluster.topology.select_by_name([name])[0].runtime_directory)
-    start_nodes(scenario, list_names(1))
+    cluster.start_nodes(list_names(1))
     require_prompt_progress(scenario)
     for group in GROUPS:
         verdict = run_cli(
@@ -126,7 +119,7 @@ def test_power_cut_that_one_replica_does_not_survive_needs_one_command(
     scenario.start_load()
     scenario.require_progress()
     cluster.cut_power(*list_names(0, 1, 2))
-    start_nodes(scenario, list_names(1, 2))
+    cluster.start_nodes(list_names(1, 2))
     wait_for_metric(scenario, list_names(1, 2), "awaited_members", 1)
 
     owner, operator = ("--config", cluster.get_config("owner")), ("--config", cluster.operator_config)
@@ -151,6 +144,6 @@ def test_power_cut_that_one_replica_does_not_survive_needs_one_command(
             assert cluster.run_as(role, "node", "exclude", name, "--disks-not-restored")["excluded"] == [name]
         require_prompt_progress(scenario)
     cluster.cut_power(*list_names(1, 2))
-    start_nodes(scenario, list_names(1, 2))
+    cluster.start_nodes(list_names(1, 2))
     require_prompt_progress(scenario)
     require_readmission(scenario)

@@ -19,6 +19,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from tests.simulation.admin import mutations as admin_mutations
 from tests.simulation.admin.erasure import draw_erasure_steps
+from tests.simulation.admin.exclusion import draw_exclusion_steps, run_admin_exclusion_seed
 from tests.simulation.admin.generator import draw_steps
 from tests.simulation.admin.lost_sources import draw_recovery_steps, run_admin_recovery_seed
 from tests.simulation.admin.schedule import (
@@ -33,6 +34,7 @@ from tests.simulation.admin.shrinking import find_failure, shrink_failure
 from tests.simulation.admin.steps import format_steps, parse_steps
 from tests.simulation.admin.vendor_credentials import draw_vendor_steps, run_admin_vendor_seed
 from tests.simulation.outcome import RunSummary
+from tests.simulation.raft import exclusion_mutations as raft_exclusion_mutations
 from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.exclusion_schedule import run_core_exclusion_seed
@@ -68,6 +70,7 @@ SIMULATORS = {
     "admin-vendor": run_admin_vendor_seed,
     "admin-erasure": run_admin_erasure_seed,
     "admin-recovery": run_admin_recovery_seed,
+    "admin-exclusion": run_admin_exclusion_seed,
     "shard": run_shard_seed,
     "shard-files": shard_file_schedule.run_file_seed,
     "shard-erasure": run_erasure_seed,
@@ -83,6 +86,7 @@ SIMULATORS = {
 }
 MUTATIONS = (
     raft_mutations.MUTATIONS
+    | raft_exclusion_mutations.MUTATIONS
     | shard_mutations.MUTATIONS
     | exclusion_mutations.MUTATIONS
     | system_mutations.MUTATIONS
@@ -149,6 +153,7 @@ def shrink_seed(arguments: argparse.Namespace) -> int:
         "admin-vendor": draw_vendor_steps,
         "admin-erasure": draw_erasure_steps,
         "admin-recovery": draw_recovery_steps,
+        "admin-exclusion": draw_exclusion_steps,
     }
     steps = add_restore_option(seed, variants.get(arguments.simulator, draw_steps)(seed))
     with apply_mutation(arguments.mutation):

@@ -94,17 +94,6 @@ async def test_rebooted_follower_does_not_count_toward_a_commit_while_another_is
     assert list(group.history.values()) == RECORDS
 
 
-@pytest.mark.xfail(
-    raises=TimeoutError, strict=True, reason="journal/bugs/k25_reboot_with_one_replica_down.md"
-)
-async def test_rebooted_member_and_a_verified_one_commit_while_the_third_is_down():
-    group = await create_filled_group()
-    group.hosts[0].kill_process()
-    group.hosts[1].cut_power()
-    group.hosts[1].start_process()
-    await group.commit_records(b"next")
-
-
 async def test_empty_replica_is_not_verified_until_it_has_applied_the_history():
     group = RaftGroup()
     leader = await group.start_members()

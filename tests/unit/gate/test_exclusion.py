@@ -1,0 +1,79 @@
+"""A gate beside a dead replica: what its exclusion needs, and the checks that still follow a reboot."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from egressgate.api.exclusion import EXCLUDE_COMMAND, EXCLUDE_MEMBER, ExclusionRequest
+from egressgate.errors import UnavailableError, UpgradeNeededError
+from egressgate.signedlog.exclusion import EXCLUSION_FEATURE
+from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.transport.config import DEFAULT_EXCLUSION_TIMEOUT_SECONDS
+from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+
+EXCLUDE_LAST = ExclusionRequest(member_id=2)
+
+
+def get_excluded_ids(site: SimulatedSite) -> tuple[int, ...]:
+    return site.gates[0].program.log.excluder.build_report().excluded_ids
+
+
+def reboot_survivors(site: SimulatedSite) -> None:
+    site.gates[2].cut_power()
+    for host in site.gates[:2]:
+        host.cut_power()
+        host.start_process()
+
+
+@simulate_site()
+async def test_survivors_release_after_a_reboot_once_the_default_timeout_has_passed(
+    site: SimulatedSite,
+) -> None:
+    site.gates[2].cut_power()
+    await asyncio.sleep(DEFAULT_EXCLUSION_TIMEOUT_SECONDS + 5)
+    reboot_survivors(site)
+    assert set(list_statuses(await site.release_window())) == {"delivered"}
+
+
+@simulate_site()
+async def test_stalled_reply_names_the_command_which_ends_the_stall(site: SimulatedSite) -> None:
+    reboot_survivors(site)
+    with pytest.raises(UnavailableError, match=f"waits for member 2.*{EXCLUDE_COMMAND}"):
+        await site.release_window()
+    assert (await site.call_gate("owner", EXCLUDE_MEMBER, EXCLUDE_LAST)).excluded_ids == (2,)
+    assert set(list_statuses(await site.release_window())) == {"delivered"}
+
+
+@simulate_site()
+async def test_false_statement_halts_a_log_that_its_witnesses_contradict(site: SimulatedSite) -> None:
+    snapshots = [host.drive.take_backup() for host in site.gates]
+    await site.release_window()
+    for host, snapshot in zip(site.gates[:2], snapshots, strict=False):
+        host.restore_backup(snapshot)
+    reboot_survivors(site)
+    await site.call_gate("owner", EXCLUDE_MEMBER, EXCLUDE_LAST)
+    await wait_until(lambda: (leader := site.find_leader()) and leader.program.log.halt_reason)
+
+
+def test_nobody_is_excluded_while_a_member_lacks_the_feature() -> None:
+    handle_probe = FeatureNegotiator._handle_probe
+
+    async def omit_feature(negotiator, *arguments) -> bytes:
+        if negotiator._replica.node.member_id == 2:
+            negotiator._supported_names -= {EXCLUSION_FEATURE}
+        return await handle_probe(negotiator, *arguments)
+
+    async def run_scenario() -> None:
+        site = SimulatedSite()
+        await site.start_hosts()
+        site.gates[2].cut_power()
+        await asyncio.sleep(DEFAULT_EXCLUSION_TIMEOUT_SECONDS + 5)
+        await site.gates[1].process.create_task(site.gates[1].program.prepare_shutdown())
+        with pytest.raises(UpgradeNeededError, match="start or replace member 2"):
+            await site.call_gate("owner", EXCLUDE_MEMBER, EXCLUDE_LAST)
+        assert get_excluded_ids(site) == ()
+
+    with mock.patch.object(FeatureNegotiator, "_handle_probe", omit_feature):
+        run_simulation(run_scenario())
