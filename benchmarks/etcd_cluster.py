@@ -30,10 +30,13 @@ class EtcdCluster:
         self._peer_urls = [f"http://{LOOPBACK_HOST}:{port + 1}" for port in ports]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
+    def get_data_directory(self, member_id: int) -> Path:
+        return self._directory / str(member_id)
+
     def start_member(self, member_id: int) -> None:
         options = {
             "name": member_id,
-            "data-dir": self._directory / str(member_id),
+            "data-dir": self.get_data_directory(member_id),
             "listen-client-urls": self._client_urls[member_id],
             "advertise-client-urls": self._client_urls[member_id],
             "listen-peer-urls": self._peer_urls[member_id],
