@@ -48,7 +48,7 @@ class NodeSchedule:
         await self._commit_last_record()
         await group.wait_for_convergence()
         if isinstance(nemesis, ExclusionNemesis):
-            await self._reboot_beside_dead_members()
+            await self._reboot_beside_dead_members(domain)
             self.counts["membership_entries"] = nemesis.count_membership_entries()
         for task in tasks:
             if not task.cancelled():
@@ -56,11 +56,13 @@ class NodeSchedule:
         if not self._acknowledged.items() <= group.history.items():
             raise ViolationError("acknowledged-record-lost", "the final log lacks an acknowledged record")
 
-    async def _reboot_beside_dead_members(self) -> None:
+    async def _reboot_beside_dead_members(self, domain: FaultDomain) -> None:
         """Once a dead minority is excluded, the others may reboot in any combination."""
         group = self.group
         hosts = self._random.sample(group.hosts, len(group.hosts))
-        dead_count = self._random.randint(1, len(hosts) // 2)
+        # A flipped bit can end a member's verification at any time, so such members are among the dead.
+        hosts.sort(key=lambda host: host.name not in domain.lost_hosts)
+        dead_count = max(self._random.randint(1, len(hosts) // 2), len(domain.lost_hosts))
         for host in hosts[:dead_count]:
             host.cut_power()
         survivors = hosts[dead_count:]
