@@ -249,7 +249,7 @@ def provision_vendor(arguments: argparse.Namespace) -> None:
         model_log=place_group(arguments.shard_hosts, 12000),
         settings=NodeSettings(listen_host="0.0.0.0", runtime_root="/dev/shm/egressgate-vendor"),
     )
-    provision_cluster(arguments.dir, layout, [])
+    provision_cluster(arguments.dir, layout, [], payload_uri=arguments.payload_uri)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -264,6 +264,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--rank", type=int, default=0, help="of each site's adapter in a night; 0 is none")
+    parser.add_argument("--payload-uri", help="the object store of a vendor that this command creates")
     parser.add_argument("--first-slot", type=int, default=0)
     parser.add_argument("--one-plan", action="store_true", help="all sites have the same budget and plan")
     parser.add_argument("--baseline", action="store_true", help="a round has no timeouts or hedges")
@@ -288,7 +289,10 @@ def main() -> None:
         if arguments.dir is None:
             arguments.dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="vendor-load-")))
             options = ClusterOptions(
-                site_count=1, shard_count=arguments.processes, plan=scripted_adapters.SMALL_PLAN
+                site_count=1,
+                shard_count=arguments.processes,
+                plan=scripted_adapters.SMALL_PLAN,
+                payload_uri=arguments.payload_uri,
             )
             stack.callback((cluster := start_cluster(arguments.dir, options)).stop_nodes)
             nodes = cluster.get_status()

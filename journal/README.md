@@ -204,6 +204,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [shard-cost](shard-cost.md): A shard's CPU time and memory for adapters
 - [ingest-processes](ingest-processes.md): A shard replica's worker processes
 - [ingest-files](ingest-files.md): Payload files through a shard's workers
+- [payload-store](payload-store.md): A shard's payload files in an object store
 - [arrow-data](arrow-data.md): Tables in the Python API
 - [undecidable-owner-rotation](undecidable-owner-rotation.md): A roster chain that lacks a witnessed rotation of the owner's key
 - [release-states](release-states.md): How a release's arrival, time and copy are derived

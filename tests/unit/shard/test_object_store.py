@@ -11,7 +11,9 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard import replica
+from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
+from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
@@ -200,6 +202,24 @@ async def test_restored_shard_deletes_no_unknown_object_and_reads_it_again(vendo
     await asyncio.sleep(10)
     assert (await vendor.deliver_log(site)).receipted_size is None
     assert store.list_payload_keys() == keys
+
+
+@simulate_vendor(site_count=1)
+async def test_shard_whose_bucket_was_restored_asks_only_for_the_files_that_it_lacks(vendor):
+    store = await use_store(vendor)
+    await deliver_wide_night(vendor, 1)
+    backup = {key: store.objects[key] for key in store.list_payload_keys()}
+    index = await deliver_wide_night(vendor)
+    store.objects = backup
+    for host in vendor.shards[0]:
+        host.kill_process()
+        for path in list(host.drive.files):
+            if path.startswith(MARKER_DIRECTORY_NAME) or path.endswith(MANIFEST_SUFFIX):
+                del host.drive.files[path]
+    await vendor.start_hosts(vendor.shards[0])
+    await asyncio.sleep(3 * SCRUB_INTERVAL_SECONDS)
+    assert (await vendor.deliver_log(vendor.sites[0])).missing_indexes == (index,)
+    assert (await send_range(vendor, vendor.sites[0], index, ALL_CHUNKS)).head.receipted_size is None
 
 
 @pytest.mark.parametrize("is_killed", [False, True], ids=["resumed", "killed"])

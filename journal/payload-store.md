@@ -1,0 +1,58 @@
+# A shard's payload files in an object store
+
+**Problem.** A night of 340 adapters of 42 MB is 14 GB. Three disks that each sync every byte, and replicas that forward two copies, cannot take that at 10 Gbit/s.
+[ingest-files](ingest-files.md) left an interface for a second store. This entry covers its implementation, `shard/object_*.py`.
+
+## The objects
+
+Ranges of one file arrive at any worker, in any order, and with other boundaries after a retry. These options were compared by reasoning, not by timing.
+
+| Option | Result |
+| --- | --- |
+| A multipart upload for each file | S3 needs parts of 5 MiB, which a slow link or a proxy of 1 MiB never sends. The receipt would wait for one more request |
+| One object for each chunk | 320 puts for each file, and 16 gets for each stripe of 2 MiB |
+| One object for each range, named by its boundaries | A paused worker that deletes its refused object could delete a later, accepted one |
+| **The same, with a random nonce** | A worker can delete only what it wrote. A read takes one get for each range that it touches |
+
+A range that repeats chunks is accepted until the file's objects have twice its size. Without that bound, ranges that each add one chunk would store 64 times the quota.
+The first rule refused any range that was mostly repeated. It was dropped, because another replica may count the same object after a hedged call, and honest retries met that rule.
+
+## The fact on a majority
+
+| Option | Result |
+| --- | --- |
+| A record in `mirrors.log` | It shares a sync with other records, but needs heads, exchanges, compaction and a retraction, beside the quorum of files that already exists |
+| None: each replica lists the store | Every start and every receipt would depend on the store, and an unaccepted object would count |
+| **A manifest in the place of the file** | `has_file` is true for it, so receipts, refills, `check-stop` and exclusion are unchanged. It costs two syncs for each file |
+
+The replicas merge their lists of parts at each accepted range, so whichever takes the last range knows all others. Incomplete lists stay in memory.
+A part's version is odd once it is found lost. A plain deletion would not do: the peers would copy the manifest back.
+
+Bytes from peers and from the model log still go to the disk, and one loop moves whatever is there. So the move of a running vendor is no special case, and the store never gets a refused merge's files.
+
+## Absence proves nothing
+
+A mistyped prefix answers 404 for every object, after which gates would log their old payloads as lost. So each replica writes a marker object, and believes a 404 only while that marker exists.
+A worker looks for it before its first write, and a replica takes a peer's parts only if it finds that peer's marker. That needs no conditional write, and no comparison of URLs.
+
+A restored shard lists a missing file's prefix, and verifies what it finds. An erasure judges objects by the windows in their keys, so it also removes those that the shard has forgotten.
+It runs beside the removal from the disk, because a replica serves a site only after that one, and entries must not wait for the store.
+
+An error of the store is reduced to its status and code. Redaction was not enough, because S3 can quote a key ID or a session token that came from the environment.
+
+## CPU time
+
+FIGURES
+
+## What the simulator found
+
+`shard-store` adds a store that is down, full or slow, applies requests after they have failed, and loses or damages objects. In half of its seeds the replicas start on their disks.
+
+- A copy from a peer could create a partial file just after the manifest was written, and nothing deleted it.
+- A client that always repeats a whole file never finishes once the bound above is reached. Gates send the chunks that a reply lists, so the simulator's client now does too.
+
+## Not done
+
+- A worker holds 16 MiB of unanswered uploads. With a store that takes 200 ms for a put, that would limit it to about 100 MB/s. No such store was measured.
+- fake-gcs-server has no XML upload, so writes to Google Cloud Storage are untested. Its reads, listings and deletions are tested.
+- The scrub reads 4 MB/s, so the merge usually finds a lost object first.
