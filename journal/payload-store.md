@@ -42,7 +42,19 @@ An error of the store is reduced to its status and code. Redaction was not enoug
 
 ## CPU time
 
-FIGURES
+`python -m benchmarks.vendor_load night --rank 310 --sites 24 --payload-uri URI` sends files of 42 MB, in about 21 requests each, to a local MinIO over HTTP.
+On a machine with a load average near 20, a site cost the workers 209 to 230 ms in three rounds, and the three state processes 58 to 62 ms. **That is 182 to 201 MB for each CPU second of a worker, and misses the target of 250.**
+
+| Share of the workers' CPU time, by `perf` | % |
+| --- | --- |
+| AES and two passes of SHA-256, for the request's signature and for the chunks | 38 |
+| The kernel, libc and the interpreter in the worker's own thread | 45 |
+| The threads of obstore, with their kernel time | 13 |
+
+The put is unsigned, and its threads spent under 1% in libc, so it adds no hash and probably no copy. The rest is the reception, which is the same as with disks.
+A signature over the chunk digests would save one pass of SHA-256, but changes the protocol. The state processes' profile is flat.
+
+A read or a put gets another attempt after four times the usual latency, and at least 1 s, because a dead machine of the store closes no connection. Each process has at most four such attempts in flight. Their gain was not timed.
 
 ## What the simulator found
 

@@ -90,8 +90,11 @@ class ObjectExchanger:
     async def answer_probe(self, logged: LoggedFile) -> list[int]:
         """After a failed write, raise until the store works again, so that gates send no chunks in vain."""
         if not self._files.open_store(logged.key).has_file(logged.file):
-            if self._last_failure is not None:
-                await self._marker.check_writes()
+            if (reason := self._last_failure) is not None:
+                try:
+                    await asyncio.wait_for(self._marker.check_writes(), CONFIRM_TIMEOUT_SECONDS)
+                except (TimeoutError, UnavailableError) as error:
+                    raise self._record_failure(str(error) or reason) from None
                 self._last_failure = None
             with convert_disk_error():
                 await self._exchange_with_majority(logged)

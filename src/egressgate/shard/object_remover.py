@@ -6,7 +6,7 @@ It judges each object by its key, so it also finds those that no replica has acc
 import asyncio
 import functools
 import logging
-import math
+from typing import NamedTuple
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.shard.disk_store import compute_directory_name
@@ -16,13 +16,18 @@ from egressgate.shard.payload_remover import Selections
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS
 from egressgate.shard.store_marker import StoreMarker
-from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS
+from egressgate.shard.timing import MAX_OBJECT_REMOVAL_INTERVAL_SECONDS, OBJECT_REMOVAL_INTERVAL_SECONDS
 from egressgate.storage.interfaces import ObjectClient, ObjectStoreError
 from egressgate.transport.concurrency import gather_results
 
 _CONCURRENT_DELETION_COUNT = 32
 
 logger = logging.getLogger(__name__)
+
+
+class _Repeat(NamedTuple):
+    interval_seconds: float
+    due_time: float
 
 
 class ObjectRemover:
@@ -34,8 +39,8 @@ class ObjectRemover:
         self._store = quorum.store
         self._client = client
         self._marker = marker
-        self._removed: dict[str, Selections] = {}  # By key, as are the times.
-        self._removal_times: dict[str, float] = {}
+        self._removed: dict[str, Selections] = {}  # By key, as are the repeats.
+        self._repeats: dict[str, _Repeat] = {}
 
     def list_pending_keys(self) -> list[str]:
         return [
@@ -64,26 +69,30 @@ class ObjectRemover:
         loop, last_failure = asyncio.get_running_loop(), None
         while True:
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
-            due_time, times = loop.time() - OBJECT_REMOVAL_INTERVAL_SECONDS, self._removal_times
-            due_keys = [
-                key for key in self._store.erasures.selections if times.get(key, -math.inf) <= due_time
-            ]
+            due_keys = [key for key, repeat in self._repeats.items() if repeat.due_time <= loop.time()]
             for key in dict.fromkeys(self.list_pending_keys() + due_keys):
                 try:
-                    self._removed[key] = await self._remove_objects(key)
-                    times[key], last_failure = loop.time(), None
+                    self._record_removal(key, await self._remove_objects(key))
+                    last_failure = None
                 except ObjectStoreError as error:
                     if last_failure != (last_failure := str(error)):
                         logger.warning("erased payloads remain, because %s", error)
                 except EgressGateError:
                     continue
 
+    def _record_removal(self, key: str, selections: Selections) -> None:
+        is_repeat = self._removed.get(key) == selections
+        seconds = 2 * self._repeats[key].interval_seconds if is_repeat else OBJECT_REMOVAL_INTERVAL_SECONDS
+        seconds = min(seconds, MAX_OBJECT_REMOVAL_INTERVAL_SECONDS)
+        self._removed[key] = selections
+        self._repeats[key] = _Repeat(seconds, asyncio.get_running_loop().time() + seconds)
+
     async def _remove_objects(self, key: str) -> Selections:
         """Return the selections whose objects are gone."""
         selections = self._store.erasures.selections.get(key, {})
         async with self.write_lock:
-            directory = compute_directory_name(key)
-        object_keys = await self._client.list_keys(directory)
+            pass  # A later write finds `selections`.
+        object_keys = await self._client.list_keys(compute_directory_name(key))
         await self._marker.require_presence()
         if self._select_erased_keys(key, object_keys):
             # The objects are those of all replicas, so a minority's branch must not select any.

@@ -10,11 +10,13 @@ RANGE_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS
 # From the start of a forward's call. An expiry wastes its bytes, on a link that may already be full.
 FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 # Of one request to the object store, with its retries. An expiry makes the gate repeat the range.
-STORE_TIMEOUT_SECONDS = 6 * CALL_TIMEOUT_SECONDS
+STORE_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 STORE_RETRY_SECONDS = 2.0  # The client repeats a failed request for this long, unless the URL says otherwise.
 MIN_STORE_HEDGE_SECONDS = 1.0  # A read or a write gets another attempt after at least this long.
 STORE_EXIT_POLL_SECONDS = 0.001
-# Between two removals of a site's erased objects. A paused worker can write one after the first.
+# Between two removals of a site's erased objects, because a paused worker can write one after the first.
+# Each lists all of the site's objects, so the interval doubles until its next erasure.
 OBJECT_REMOVAL_INTERVAL_SECONDS = 600.0
+MAX_OBJECT_REMOVAL_INTERVAL_SECONDS = 86_400.0
 # A site's delivery is late once it follows the time of day of its previous one by this much.
 DELIVERY_GRACE_SECONDS = 2 * 3600

@@ -227,7 +227,7 @@ class StoreSchedule:
 
 
 def _shorten_removal_interval() -> contextlib.AbstractContextManager[object]:
-    return mock.patch.object(object_remover, "OBJECT_REMOVAL_INTERVAL_SECONDS", REMOVAL_INTERVAL_SECONDS)
+    return mock.patch.object(object_remover, "MAX_OBJECT_REMOVAL_INTERVAL_SECONDS", REMOVAL_INTERVAL_SECONDS)
 
 
 def run_store_seed(seed: int) -> RunSummary:
