@@ -28,9 +28,10 @@ MIN_PACED_ROUND_TRIP_SECONDS = 0.005
 SO_MAX_PACING_RATE = 47  # Linux's option, which Python does not name.
 UNLIMITED_BYTES_PER_SECOND = 2**31 - 1  # Any finite maximum rate makes the kernel pace.
 _ALGORITHM_NAME_BYTES = 16  # Linux's TCP_CA_NAME_MAX.
-# Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked,
-# bytes_received, segs_in, min_rtt, delivery_rate, busy_time, bytes_sent and bytes_retrans.
-_TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI8xQQ24xQQ")
+# Of Linux's `struct tcp_info`: snd_mss, unacked, last_data_sent, last_data_recv, last_ack_recv, rtt,
+# bytes_acked, bytes_received, segs_in, min_rtt, delivery_rate, busy_time, delivered, bytes_sent and
+# bytes_retrans.
+_TRANSFER_INFO = struct.Struct("=16xI4xI16xI4xII8xI48xQQ4xI4xI8xQQ16xI4xQQ")
 
 # A transport can lose its socket before it tells its protocol. So the functions for an established connection
 # accept None and a closed socket, and leave it to the transport to report the failure.
@@ -154,6 +155,7 @@ class TransferState(NamedTuple):
     received_segment_count: int
     data_silence_seconds: float  # Since data last arrived. A hung process's kernel still acknowledges.
     delivery_rate: int = 0  # In bytes a second, over the last round trip.
+    delivered_bytes: int = 0  # It counts selective acknowledgements, and every segment as a full one.
     sent_bytes: int = 0  # With the retransmitted ones.
     retransmitted_bytes: int = 0
 
@@ -163,10 +165,10 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
     if tcp_socket is not None:
         with contextlib.suppress(OSError, ValueError):
             info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRANSFER_INFO.size)
-    segment_count, sent_ms, received_ms, acknowledged_ms, round_trip_us, *counts = _TRANSFER_INFO.unpack(
-        info.ljust(_TRANSFER_INFO.size, b"\0")
+    segment_bytes, segment_count, sent_ms, received_ms, acknowledged_ms, round_trip_us, *counts = (
+        _TRANSFER_INFO.unpack(info.ljust(_TRANSFER_INFO.size, b"\0"))
     )
-    delivery_rate, busy_us, sent_bytes, retransmitted_bytes = counts[4:]
+    delivery_rate, busy_us, delivered_count, sent_bytes, retransmitted_bytes = counts[4:]
     return TransferState(
         counts[0],
         counts[1],
@@ -180,6 +182,7 @@ def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
         received_segment_count=counts[2],
         data_silence_seconds=received_ms / 1e3 if info else math.inf,
         delivery_rate=delivery_rate,
+        delivered_bytes=delivered_count * segment_bytes,
         sent_bytes=sent_bytes,
         retransmitted_bytes=retransmitted_bytes,
     )

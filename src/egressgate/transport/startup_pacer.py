@@ -36,13 +36,14 @@ class PacingLimit:
         self._samples: collections.deque[tuple[float, int]] = collections.deque(maxlen=_SAMPLE_COUNT)
 
     def record_state(self, state: TransferState, now: float) -> None:
-        self._samples.append((now, state.acknowledged_bytes))
+        # `acknowledged_bytes` jumps after a retransmission, and the burst at that rate would be lost too.
+        self._samples.append((now, state.delivered_bytes))
         start_time, start_bytes = self._samples[0]
         if state.round_trip_seconds <= state.min_round_trip_seconds + MAX_QUEUE_DELAY_SECONDS:
             self.bytes_per_second = min(INCREASE_FACTOR * self.bytes_per_second, UNLIMITED_BYTES_PER_SECOND)
         elif now > start_time:
             # The kernel's rate covers a whole round trip, so it lags behind a slow start.
-            rate = max((state.acknowledged_bytes - start_bytes) / (now - start_time), state.delivery_rate)
+            rate = max((state.delivered_bytes - start_bytes) / (now - start_time), state.delivery_rate)
             self.bytes_per_second = max(DECREASE_FACTOR * rate, MIN_LIMIT_BYTES_PER_SECOND)
 
 

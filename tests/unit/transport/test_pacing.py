@@ -70,9 +70,9 @@ def test_idle_connection_leaves_bbr_until_its_next_large_body(
     assert uvloop.run(list_algorithm_names()) == [b"bbr", expected_name, b"bbr"]
 
 
-def build_state(acknowledged_bytes: int, round_trip_seconds: float) -> sockets.TransferState:
+def build_state(delivered_bytes: int, round_trip_seconds: float) -> sockets.TransferState:
     return sockets.read_transfer_state(None)._replace(
-        acknowledged_bytes=acknowledged_bytes,
+        delivered_bytes=delivered_bytes,
         has_unacknowledged_data=True,
         round_trip_seconds=round_trip_seconds,
         min_round_trip_seconds=0.02,
