@@ -21,6 +21,8 @@ MAX_BATCH_SECONDS = 0.03
 # Larger bodies have a queue for each power of two, with a minimum batch size of 1. So after an outage,
 # tonight's deliveries do not wait behind the backlogs, and neither kind is starved.
 SMALLEST_CLASS_BYTES = 32 * 2**10
+# Bodies below this have a queue of the same kind, so one release or an audit passes a fleet's whole nights.
+SINGLE_ENTRY_BYTES = 4 * 2**10
 # uvloop accepts one connection in each iteration. A batch lets up to this many go first; otherwise they would
 # wait in the kernel's accept queue, where nothing answers them.
 MAX_ACCEPTS_PER_BATCH = 64
@@ -72,9 +74,10 @@ class RequestQueue:
 
     def add_request(self, request: QueuedRequest, size_bytes: int) -> int:
         """Return the backlog before `request`, counted in requests of the smallest class."""
-        if (index := (size_bytes // SMALLEST_CLASS_BYTES).bit_length()) not in self._classes:
-            self._classes[index] = _SizeClass(is_smallest=index == 0)
-        requests = self._classes[index].requests
+        index = (size_bytes // SMALLEST_CLASS_BYTES).bit_length()
+        if (key := -1 if size_bytes < SINGLE_ENTRY_BYTES else index) not in self._classes:
+            self._classes[key] = _SizeClass(is_smallest=index == 0)
+        requests = self._classes[key].requests
         requests[request] = None
         if not self._is_scheduled:
             self._is_scheduled, self._accept_count = True, 0

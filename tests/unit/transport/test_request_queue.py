@@ -82,7 +82,12 @@ def test_batch_size_recovers_after_a_pause_of_the_server() -> None:
 
 @pytest.mark.parametrize(
     ("queued_bytes", "late_bytes"),
-    [(BACKLOG_BYTES, NIGHT_BYTES), (NIGHT_BYTES, BACKLOG_BYTES), (8 * BACKLOG_BYTES, BACKLOG_BYTES)],
+    [
+        (9000, 1000),
+        (BACKLOG_BYTES, NIGHT_BYTES),
+        (NIGHT_BYTES, BACKLOG_BYTES),
+        (8 * BACKLOG_BYTES, BACKLOG_BYTES),
+    ],
 )
 def test_body_does_not_wait_for_the_queue_of_another_size(queued_bytes: int, late_bytes: int) -> None:
     server = ModelServer(0.001)
