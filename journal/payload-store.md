@@ -54,7 +54,11 @@ On a machine with a load average near 20, a site cost the workers 209 to 230 ms 
 The put is unsigned, and its threads spent under 1% in libc, so it adds no hash and probably no copy. The rest is the reception, which is the same as with disks.
 A signature over the chunk digests would save one pass of SHA-256, but changes the protocol. The state processes' profile is flat.
 
-A read or a put gets another attempt after four times the usual latency, and at least 1 s, because a dead machine of the store closes no connection. Each process has at most four such attempts in flight. Their gain was not timed.
+## Hedges
+
+A silent machine of the store closes no connection, so a read or a put gets another attempt after four times the median latency, and at least 0.5 s.
+The first version repeated a put's key. That was a wrong guess: in distributed MinIO the key selects the erasure set, and every put to a set with a silent machine hung for 26 s or more. Each attempt now has its own nonce.
+It also allowed four hedges in flight, which hedges that hang themselves would have used up. Hedges now spend credit, which those that win earn back, so an overloaded store gets about one more request a second from each worker.
 
 ## What the simulator found
 

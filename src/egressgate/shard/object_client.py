@@ -6,12 +6,12 @@ import contextlib
 import re
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from egressgate.errors import InputError
+from egressgate.shard.object_hedging import RequestHedger
 from egressgate.shard.timing import (
-    MIN_STORE_HEDGE_SECONDS,
     STORE_EXIT_POLL_SECONDS,
     STORE_RETRY_SECONDS,
     STORE_TIMEOUT_SECONDS,
@@ -24,8 +24,6 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _MAX_EXIT_POLL_COUNT = 5000
-_HEDGE_LATENCY_FACTOR = 4
-_MAX_HEDGE_COUNT = 4  # Of all requests together, so that hedges add little to an overloaded store.
 # A store's error can quote a key ID or a token from the environment, so a message has only these excerpts.
 _EXCERPT_PATTERN = re.compile(
     r"status code: (\d{3}[A-Za-z ]*)|<Code>(\w{1,64})</Code>"
@@ -54,15 +52,12 @@ class BucketClient:
         self._url = url._replace(options=(("retry_limit_seconds", str(STORE_RETRY_SECONDS)), *url.options))
         self._prefix = f"{path}/{shard}/".partition("/")[2]
         self._client: Client | None = None
-        self._latency_seconds = 0.0  # A moving average.
-        self._hedge_count = 0  # In flight.
+        self._read_hedger = RequestHedger()
 
     async def put_object(self, key: str, data: bytes | memoryview) -> None:
         client, path = self._open_client(), self._prefix + key
         async with self._bound_request():
-            await self._hedge_request(
-                lambda: self._track_call(client.put_async(path, data, use_multipart=False))
-            )
+            await self._track_call(client.put_async(path, data, use_multipart=False))
 
     async def read_object(self, key: str, offsets: slice | None = None) -> memoryview | None:
         client, path = self._open_client(), self._prefix + key
@@ -78,7 +73,7 @@ class BucketClient:
                 return None
 
         async with self._bound_request():
-            return await self._hedge_request(read_once)
+            return await self._read_hedger.run_request(read_once)
 
     async def list_keys(self, directory: str) -> list[str]:
         keys: list[str] = []
@@ -124,30 +119,6 @@ class BucketClient:
             raise ObjectStoreError(detail) from None
         except Exception as error:
             raise self._convert_error(error) from None
-
-    async def _hedge_request(self, start_attempt: Callable[[], Awaitable[Result]]) -> Result:
-        """The first attempt to end decides. A store's dead machine closes none of its connections."""
-        loop, attempts = asyncio.get_running_loop(), [asyncio.ensure_future(start_attempt())]
-        start_time = loop.time()
-        try:
-            while True:
-                delay_seconds = max(MIN_STORE_HEDGE_SECONDS, _HEDGE_LATENCY_FACTOR * self._latency_seconds)
-                finished, _ = await asyncio.wait(
-                    attempts, timeout=delay_seconds, return_when="FIRST_COMPLETED"
-                )
-                if finished:
-                    break
-                if self._hedge_count < _MAX_HEDGE_COUNT:
-                    self._hedge_count += 1
-                    attempts.append(asyncio.ensure_future(start_attempt()))
-            result = (attempt := finished.pop()).result()
-            if attempt is attempts[0]:
-                self._latency_seconds += (loop.time() - start_time - self._latency_seconds) / 8
-            return result
-        finally:
-            self._hedge_count -= len(attempts) - 1
-            for attempt in attempts:
-                _ = attempt.cancel() or attempt.cancelled() or attempt.exception()
 
     async def _track_call(self, awaitable: Awaitable[Result]) -> Result:
         self._calls.add(call := asyncio.ensure_future(awaitable))

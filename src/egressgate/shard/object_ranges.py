@@ -6,6 +6,7 @@ import random
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard.disk_store import compute_directory_name
+from egressgate.shard.object_hedging import RequestHedger
 from egressgate.shard.object_keys import ObjectPart, select_parts
 from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
 from egressgate.storage.interfaces import ObjectClient, ObjectStoreError
@@ -19,6 +20,7 @@ class ObjectRangeStore:
         self._client = client
         self._disk_store = disk_store
         self._random = random_source
+        self._hedger = RequestHedger()
         self._found_marker_keys: set[str] = set()
 
     async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> ObjectPart | None:
@@ -28,9 +30,15 @@ class ObjectRangeStore:
             await require_marker(self._client, target.marker_key)
             self._found_marker_keys.add(target.marker_key)
         end = grant.file.find_chunks(start, len(data)).stop
-        part = ObjectPart(start, end, self._random.randrange(1, 2**64), target.leaf_label)
-        await self._client.put_object(_build_key(grant, part), data)
-        return part
+
+        async def put_part() -> ObjectPart:
+            part = ObjectPart(start, end, self._random.randrange(1, 2**64), target.leaf_label)
+            await self._client.put_object(_build_key(grant, part), data)
+            return part
+
+        # The key selects the store's machines, so each attempt has its own. The losers are cancelled, but not
+        # deleted: a replica's search may have counted one, for which the winner is then refused.
+        return await self._hedger.run_request(put_part)
 
     async def delete_part(self, grant: WriteGrant, part: ObjectPart) -> None:
         with contextlib.suppress(ObjectStoreError):  # The erasure of its windows lists it.

@@ -12,7 +12,7 @@ FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 # Of one request to the object store, with its retries. An expiry makes the gate repeat the range.
 STORE_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 STORE_RETRY_SECONDS = 2.0  # The client repeats a failed request for this long, unless the URL says otherwise.
-MIN_STORE_HEDGE_SECONDS = 1.0  # A read or a write gets another attempt after at least this long.
+MIN_STORE_HEDGE_SECONDS = 0.5  # A read or a write gets another attempt after at least this long.
 STORE_EXIT_POLL_SECONDS = 0.001
 # Between two removals of a site's erased objects, because a paused worker can write one after the first.
 # Each lists all of the site's objects, so the interval doubles until its next erasure.

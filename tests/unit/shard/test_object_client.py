@@ -53,26 +53,24 @@ def test_objects_are_written_read_listed_and_deleted(server, path):
     asyncio.run(use_objects())
 
 
-def test_request_that_gets_no_reply_is_repeated_on_another_connection():
-    async def put_object():
+def test_read_that_gets_no_reply_is_repeated_on_another_connection():
+    async def read_object():
         connections = []
 
         async def answer_second_connection(reader, writer):
             connections.append(writer)
-            await reader.readuntil(b"data")
+            await reader.readuntil(b"\r\n\r\n")
             if len(connections) == 2:
-                writer.write(b'HTTP/1.1 200 OK\r\nETag: "1"\r\nContent-Length: 0\r\n\r\n')
+                writer.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
 
         async with await asyncio.start_server(answer_second_connection, "127.0.0.1", 0) as listener:
             with confine_clients(port := listener.sockets[0].getsockname()[1]):
-                await BucketClient(format_minio_url("bucket", f"127.0.0.1:{port}"), "s").put_object(
-                    "k", b"data"
-                )
+                await BucketClient(format_minio_url("bucket", f"127.0.0.1:{port}"), "s").read_object("k")
             for writer in connections:
                 writer.close()
         return len(connections)
 
-    assert asyncio.run(put_object()) >= 2
+    assert asyncio.run(read_object()) >= 2
 
 
 def test_absent_bucket_refuses_a_write(server):

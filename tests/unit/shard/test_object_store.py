@@ -10,13 +10,14 @@ from egressgate.aggregator.versions import merge_releases
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.shard import replica
+from egressgate.shard import object_hedging, replica
+from egressgate.shard.object_hedging import RequestHedger
 from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
-from tests.simulation.runtime.loop import get_loop_seconds, wait_until
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.simulation.runtime.object_store import FakeObjectClient, FakeObjectStore
 from tests.support.site_log import START_DATE
 from tests.unit.aggregator.vendor import simulate_vendor
@@ -102,6 +103,32 @@ async def test_site_quota_holds_and_the_disks_need_no_space_for_files(vendor):
     site, index = await deliver_entry(vendor)
     with pytest.raises(UnavailableError, match="site_quota_mib"):
         await send_range(vendor, site, index, ALL_CHUNKS)
+
+
+@simulate_vendor(site_count=1)
+async def test_upload_passes_a_store_that_holds_the_first_three_keys_of_each_range(vendor):
+    await use_store(vendor)
+    site, index = await deliver_entry(vendor)
+    put_object, start_time, keys_by_range = FakeObjectClient.put_object, get_loop_seconds(), {}
+
+    async def put_or_hang(client, key, data):
+        (keys := keys_by_range.setdefault(key.rpartition("-")[0], set())).add(key)
+        await (asyncio.sleep(60) if len(keys) <= 3 else put_object(client, key, data))
+
+    with mock.patch.object(FakeObjectClient, "put_object", put_or_hang):
+        await asyncio.gather(*(send_range(vendor, site, index, ALL_CHUNKS[start:][:16]) for start in (0, 16)))
+    assert get_loop_seconds() - start_time < 2
+    assert await read_as_operator(vendor, index, ALL_CHUNKS) == get_payload(site, index)[1]
+
+
+def test_hedges_add_little_load_to_a_store_whose_requests_are_all_slow():
+    async def count_attempts():
+        hedger, attempt = RequestHedger(), mock.Mock(side_effect=lambda: asyncio.sleep(5))
+        for _ in range(4):
+            await asyncio.gather(*(hedger.run_request(attempt) for _ in range(25)))
+        return attempt.call_count
+
+    assert 100 < run_simulation(count_attempts()) <= 115
 
 
 @pytest.mark.parametrize("fault", ["down", "full"])
@@ -235,13 +262,17 @@ def test_write_that_follows_an_erasure_is_deleted(is_killed):
             if is_killed:
                 await asyncio.Event().wait()
 
-        with mock.patch.object(FakeObjectClient, "put_object", put_after_pause):
+        # A paused worker starts no hedge.
+        with (
+            mock.patch.object(FakeObjectClient, "put_object", put_after_pause),
+            mock.patch.object(object_hedging, "MIN_STORE_HEDGE_SECONDS", 60),
+        ):
             upload = asyncio.create_task(send_range(vendor, site, index, ALL_CHUNKS))
             await asyncio.sleep(1)
             await erase_today(vendor, site)
             await asyncio.sleep(10)
             is_resumed.set()
-            await wait_until(lambda: store.request_counts["put"] == 4)  # With the three markers.
+            await wait_until(lambda: store.request_counts["put"] > 3)  # Each replica has put its marker.
         if is_killed:
             upload.cancel()
             await wait_until(lambda: count_stored_bytes(store) == PAYLOAD_SIZE_BYTES)
