@@ -91,6 +91,9 @@ class FileBarrier:
     ) -> None:
         """If it drops `requests`, the leader's next heartbeat is rejected, and it sends them again."""
         member_ids = sorted(self._core.replica.list_peer_ids(), key=lambda member_id: member_id != leader_id)
+        is_behind = requests[0].previous_index < requests[0].commit_index
+        if is_behind and self._core.replica.is_verified and not self._is_disk_full:
+            files = await self._files.defer_delivered_files(files, leader_id)
         try:
             absent_files = await self._files.fetch_files(files, member_ids)
         except UnavailableError as error:

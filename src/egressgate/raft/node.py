@@ -16,7 +16,7 @@ from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.membership_control import MembershipControl
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
-from egressgate.raft.record_files import RecordFiles
+from egressgate.raft.record_files import FindDelivered, RecordFiles
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.slow_link import SlowLinkDetector
 from egressgate.raft.storage import RaftStorage
@@ -207,9 +207,14 @@ class RaftNode:
         entries = self._driver.replica.log.iterate_entries(first_index, last_index) if self._driver else ()
         return (entry.get_data() for entry in entries if entry.kind == EntryKind.APPLICATION)
 
+    def set_delivery_query(self, find_delivered_files: FindDelivered) -> None:
+        if self._files is not None:
+            self._files.find_delivered_files = find_delivered_files
+
     def report_damaged_file(self, file: PayloadFile) -> None:
         if self._driver is not None and self._files is not None:
             self._files.absent_files.discard(file)
+            self._files.deferred_files.discard(file)
             self._driver.check_files()
 
     def has_weak_election_since(self, is_boundary: Callable[[bytes], bool], after_index: int = 0) -> bool:

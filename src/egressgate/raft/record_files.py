@@ -7,6 +7,9 @@ the group, and would not make it safer. The copy is retried in the background, a
 
 A refilled entry commits before any member has its files, so a verified member copies those in the background.
 An unverified one may have lost a copy that a recovery counted. It therefore needs them like any other file.
+
+The same holds for a delivered file. The majority that committed its entry has it, and a verified member that
+lacks the entry was not among them. Its acknowledgement thus replaces no copy.
 """
 
 import asyncio
@@ -20,6 +23,8 @@ from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import EntryKind, RaftEntry
 
 CONCURRENT_FILE_COUNT = 4
+
+FindDelivered = Callable[[int, Sequence[PayloadFile]], Awaitable[list[PayloadFile]]]
 
 
 class FileIndex(Protocol):
@@ -42,6 +47,11 @@ class RecordFiles:
         self._select_sources = select_sources
         self._may_await_excluded_member = False  # From a failed fetch until one finds every file.
         self.absent_files: set[PayloadFile] = set()  # No member could read them when this process asked.
+        self.deferred_files: set[PayloadFile] = (
+            set()
+        )  # Delivered, and left to the background by this process.
+        # Asks a member, by ID, which of the files it holds and has a receipt for.
+        self.find_delivered_files: FindDelivered | None = None
         self._payloads = payloads
         self._peer_files = peer_files
         self._index = index
@@ -59,6 +69,12 @@ class RecordFiles:
         applied_files = self._index.list_applied_files(includes_refills=not member.is_verified)
         unapplied_entries = member.log.iterate_entries(applied_index + 1)
         return self._select_missing(applied_files) + self.list_missing_files(member, unapplied_entries)
+
+    async def defer_delivered_files(self, files: Sequence[PayloadFile], leader_id: int) -> list[PayloadFile]:
+        """For a verified member's new entries, return those of `files` that it still needs first."""
+        if self.find_delivered_files is not None:
+            self.deferred_files.update(await self.find_delivered_files(leader_id, files))
+        return [file for file in files if file not in self.deferred_files]
 
     async def fetch_files(self, files: Sequence[PayloadFile], member_ids: Sequence[int]) -> list[PayloadFile]:
         """Copy `files` from other members. Return those that none can read, or raise `UnavailableError`."""
@@ -80,4 +96,8 @@ class RecordFiles:
         return absent_files
 
     def _select_missing(self, files: Iterable[PayloadFile]) -> list[PayloadFile]:
-        return [file for file in files if file not in self.absent_files and not self._payloads.has_file(file)]
+        return [
+            file
+            for file in files
+            if not (file in self.absent_files or file in self.deferred_files or self._payloads.has_file(file))
+        ]

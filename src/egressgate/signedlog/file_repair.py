@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -19,7 +19,7 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.file_index import LeafFiles
 from egressgate.signedlog.replica import LogReplica
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, PEER_TIMEOUT_SECONDS
 
 SCRUB_BYTES_PER_SECOND = 100e3
 MIN_SCRUB_INTERVAL_SECONDS = 10.0
@@ -27,6 +27,12 @@ MIN_SCRUB_INTERVAL_SECONDS = 10.0
 
 class _MissingFilesRequest(msgspec.Struct, frozen=True, array_like=True, tag="missing-files/1"):
     """The reply lists the digests of the files that the member lacks, and whose loss is not logged."""
+
+
+class _DeliveredFilesRequest(msgspec.Struct, frozen=True, array_like=True, tag="delivered-files/1"):
+    """The reply lists those of the file `names` that the member holds, and that a receipt covers."""
+
+    names: tuple[str, ...]
 
 
 class FileRepairer:
@@ -41,6 +47,8 @@ class FileRepairer:
         self.search_failures: dict[tuple[int, int], str] = {}
         self._payloads.on_damage = self._handle_damage
         replica.calls.add_handler(_MissingFilesRequest, self._report_missing_files)
+        replica.calls.add_handler(_DeliveredFilesRequest, self._report_delivered_files)
+        replica.node.set_delivery_query(self._find_delivered_files)
 
     @contextlib.contextmanager
     def watch_read(self, file: PayloadFile) -> Iterator[None]:
@@ -71,6 +79,28 @@ class FileRepairer:
             raise UnavailableError("it is loading its log")
         files = self._store.files.list_applied_files(includes_refills=True)
         return msgspec.msgpack.encode([file.sha256 for file in files if not self.check_presence(file)])
+
+    async def _find_delivered_files(self, member_id: int, files: Sequence[PayloadFile]) -> list[PayloadFile]:
+        request = msgspec.msgpack.encode(_DeliveredFilesRequest(tuple(file.name for file in files)))
+        try:
+            reply = await self._replica.node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
+        except UnavailableError:  # A leader of 0.6.0 refuses the call.
+            return []
+        names = msgspec.msgpack.decode(reply, type=set[str])
+        return [file for file in files if file.name in names]
+
+    async def _report_delivered_files(self, _sender_id: int, request: _DeliveredFilesRequest) -> bytes:
+        store, names = self._store, set(request.names)
+        leaves = store.files.leaves if self._replica.node.is_loaded else ()
+        return msgspec.msgpack.encode(
+            [
+                file.name
+                for leaf in leaves
+                if leaf.leaf_index < store.heads[leaf.generation].delivered_size
+                for file in leaf.files
+                if file.name in names and self._payloads.has_file(file)
+            ]
+        )
 
     async def copy_from_peers_forever(self) -> None:
         """A task of every replica. Raft itself copies the files on which its acknowledgements depend."""

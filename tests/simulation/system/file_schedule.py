@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import math
 from unittest.mock import patch
 
 import msgspec
@@ -67,10 +68,21 @@ class FileSchedule(NewFormatSchedule):
             was_stored = find_durable_file(host, name) or any(
                 copy is damaged for copy in copies for damaged in self._damaged_copies
             )
-            if has_source and name not in self._destroyed_names and not was_stored:
+            # A replica that has lost nothing may copy a delivered file later.
+            is_deferred = host.program.log._replica.node.is_verified and self._is_delivered(name)
+            if has_source and name not in self._destroyed_names and not was_stored and not is_deferred:
                 self._files.report_violation(
                     "entry-without-file", f"{host.name} appended the entry of {name}"
                 )
+
+    def _is_delivered(self, name: str) -> bool:
+        """Return whether a shard majority has synced the file, and a gate replica has applied its receipt."""
+        stores = [host.program.log.store for host in self._files.gates.values()]
+        return self._files.find_stored_time(name) < math.inf and any(
+            leaf.files[0].name == name and leaf.leaf_index < store.heads[leaf.generation].delivered_size
+            for store in stores
+            for leaf in store.files.leaves
+        )
 
     def _weigh_operations(self, site: SiteClients):
         async def abort_release() -> None:
