@@ -54,9 +54,10 @@ class GateGroup:
         await asyncio.to_thread(exclude_node, config_file, self._nodes[member_id].name, MAX_OUTAGE_SECONDS)
 
     async def write_value(self, _member_id: int, _key: bytes) -> None:
-        await self._site.release_count("logged")  # It raises unless its index follows every earlier one.
+        await self._site.release_count("logged")
 
     async def has_lost_value(self, _member_id: int, _key: bytes) -> bool:
+        """`write_value` would have raised: a release after a loss reuses the index of the lost one."""
         return False
 
 

@@ -68,7 +68,7 @@ class MembershipControl:
         An idle follower seldom replies, and this member may have been paused, so it asks all of them again.
         """
         leadership, driver = self._require_leadership(), self._require_driver()
-        await self._wait_until_settled(leadership)
+        await self.wait_until_settled()
         silences = leadership.measure_silences(asyncio.get_running_loop().time())
         silent_ids = frozenset(peer_id for peer_id, seconds in silences.items() if seconds >= silence_seconds)
         if not silent_ids:
@@ -83,7 +83,7 @@ class MembershipControl:
         silent_ids -= await find_reachable(silent_ids, leadership.list_replied_ids(sequence))
         if driver.core.role is leadership and leadership.exclude_members(silent_ids, sequence):
             driver.schedule_flush()
-            await self._wait_until_settled(leadership)
+            await self.wait_until_settled()
 
     async def force_membership(self, incarnations: Mapping[int, int], timeout_seconds: float) -> None:
         """Count `incarnations`, by member ID, as a quorum until they alone are included and verified."""
@@ -106,8 +106,9 @@ class MembershipControl:
             if replica.forced_incarnations is incarnations:
                 replica.forced_incarnations = {}
 
-    async def _wait_until_settled(self, leadership: Leadership) -> None:
-        core = self._require_driver().core
+    async def wait_until_settled(self) -> None:
+        """On the leader, return once no change of the membership is in progress."""
+        leadership, core = self._require_leadership(), self._require_driver().core
         await self._changes.wait_until(lambda: core.role is not leadership or leadership.is_settled())
         if core.role is not leadership:
             raise NotLeaderError(core.leader_id)

@@ -192,7 +192,8 @@ class RestoreCheck:
         return self._replica.node.has_weak_election_since(_follows_check)
 
     async def _ask_members(self) -> None:
-        member_ids = sorted(self._replica.node.membership_control.get_membership().included_ids)
+        await (control := self._replica.node.membership_control).wait_until_settled()
+        member_ids = sorted(control.get_membership().included_ids)
         replies = await asyncio.gather(*map(self._ask_member, member_ids))
         if self.is_checked:
             return

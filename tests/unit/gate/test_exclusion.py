@@ -77,3 +77,15 @@ def test_nobody_is_excluded_while_a_member_lacks_the_feature() -> None:
 
     with mock.patch.object(FeatureNegotiator, "_handle_probe", omit_feature):
         run_simulation(run_scenario())
+
+
+@simulate_site()
+async def test_verified_leader_does_not_ask_the_member_that_the_command_excludes(site: SimulatedSite) -> None:
+    site.gates[1].kill_process()
+    await asyncio.sleep(DEFAULT_EXCLUSION_TIMEOUT_SECONDS + 5)
+    site.gates[2].cut_power()
+    site.gates[1].start_process()
+    await site.call_gate("owner", EXCLUDE_MEMBER, EXCLUDE_LAST)
+    await wait_until(
+        lambda: (leader := site.find_leader()) and leader.program.log.restore_check.is_checked, 1
+    )
