@@ -68,6 +68,7 @@ async def _store_file(
     )
     file = PayloadFile(size_bytes=len(content), chunk_digests=chunk_digests, sha256=digest)
     holds.enter_context(log.payloads.hold_files([file]))
+    log.chunk_push.announce_file(file)
     if missing := await log.payloads.write_verified_chunks(file, 0, cast(bytes, content)):
         raise CorruptStateError(f"chunk {missing[0]} of a payload was damaged during its write")
     return file

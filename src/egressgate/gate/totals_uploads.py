@@ -29,6 +29,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
 from egressgate.ledger.schedule import Charge
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PLAN_PAYLOAD_BYTES, MAX_TOTALS_BYTES
+from egressgate.node.waiting import ChangeSignal
 from egressgate.privacy._payload import unpack_values
 from egressgate.privacy.noise import TOTALS_BLOCK_SIZE_BYTES, NoisedPayload, Sampler
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
@@ -99,6 +100,8 @@ class _Upload:
         self.files: dict[str, PayloadFile] = {}  # Each has replaced an item of `payloads`.
         self.file_holds = contextlib.ExitStack()
         self.storage_task: asyncio.Task[None] | None = None
+        self.push_task: asyncio.Task[None] | None = None
+        self.changes = ChangeSignal()  # Notified when blocks have their noise.
         self.payloads = {
             query: NoisedPayload(sampler, charge.value_count, charge.grid_sigma, charge.encoding)
             for query, charge in charges.items()
@@ -190,10 +193,14 @@ class TotalsUploads:
             require_totals_size(query, charge, reference.sizes_bytes[query])
         now = asyncio.get_running_loop().time()
         self._require_capacity(sum(charge.payload_size_bytes for charge in charges.values()), now)
-        self._uploads[reference.reading_id] = _Upload(
+        self._uploads[reference.reading_id] = upload = _Upload(
             window, reference.sizes_bytes, charges, self._sampler, now + lead_seconds
         )
         self._renew_upload(reference.reading_id)
+        if readers := [payload.read_prefix for payload in self._select_file_payloads(upload).values()]:
+            upload.push_task = asyncio.create_task(
+                self._log.chunk_push.push_payloads(readers, upload.changes)
+            )
 
     async def receive_chunks(self, message: TotalsChunks) -> MissingTotals:
         """Without an open upload no chunk is needed, so the client repeats its release request."""
@@ -239,7 +246,7 @@ class TotalsUploads:
     def discard_upload(self, reading_id: bytes) -> None:
         """Its files are deleted like any others that no entry names."""
         if (upload := self._uploads.pop(reading_id, None)) is not None:
-            for handle in (upload.expiry_timer, upload.storage_task):
+            for handle in (upload.expiry_timer, upload.storage_task, upload.push_task):
                 if handle is not None:
                     handle.cancel()
             upload.file_holds.close()
@@ -260,6 +267,7 @@ class TotalsUploads:
 
     def _finish_task(self, reading_id: bytes, upload: _Upload, task: asyncio.Task[None]) -> None:
         upload.noise_tasks.remove(task)
+        upload.changes.notify_waiters()
         has_failed = task.cancelled() or task.exception()
         if self._uploads.get(reading_id) is not upload:
             return
@@ -268,12 +276,18 @@ class TotalsUploads:
         elif not upload.noise_tasks and upload.is_complete and task.get_loop().time() < upload.send_time:
             upload.storage_task = asyncio.create_task(self._store_payloads(upload))
 
+    def _select_file_payloads(self, upload: _Upload) -> dict[str, NoisedPayload]:
+        ledger, charges = self._log.store.state, upload.charges
+        return {
+            query: each
+            for query, each in upload.payloads.items()
+            if is_stored_as_file(ledger, charges[query])
+        }
+
     async def _store_payloads(self, upload: _Upload) -> None:
         """After an error the payloads stay in memory, and the release request repeats the steps."""
         contents: dict[str, memoryview | PayloadFile] = {
-            query: payload.get_content()
-            for query, payload in upload.payloads.items()
-            if is_stored_as_file(self._log.store.state, upload.charges[query])
+            query: payload.get_content() for query, payload in self._select_file_payloads(upload).items()
         }
         with contextlib.suppress(EgressGateError, OSError):  # The store's `write_failure` stops the node.
             if files := await store_files(self._log, contents, upload.file_holds):

@@ -50,6 +50,7 @@ class NoisedPayload:
         # A block leaves this map before it meets any totals, so no block of noise is used twice.
         self._sources = dict.fromkeys(range(self._block_count), sampler(value_count, grid_sigma))
         self._finished_indexes: set[int] = set()
+        self._prefix_block_count = 0
 
     @property
     def is_complete(self) -> bool:
@@ -72,6 +73,14 @@ class NoisedPayload:
         ):
             raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
         self._finished_indexes.add(index)
+
+    def read_prefix(self) -> tuple[memoryview, bool]:
+        """Return the bytes before the first block without noise, and whether they are the whole payload."""
+        while self._prefix_block_count in self._finished_indexes:
+            self._prefix_block_count += 1
+        value_count = min(self._prefix_block_count * NOISE_BLOCK_VALUE_COUNT, self._value_count)
+        prefix = self._content[: compute_payload_size(value_count, self._encoding)]
+        return prefix.toreadonly(), value_count == self._value_count
 
     def get_content(self) -> memoryview:
         if not self.is_complete:

@@ -14,6 +14,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.raft.node import RaftNode
 from egressgate.raft.record_files import RecordFiles
+from egressgate.signedlog.chunk_push import ChunkPush
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.slow_leader import SlowLeaderDetector
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS, PEER_TIMEOUT_SECONDS
@@ -28,10 +29,16 @@ class _PrefetchRequest(msgspec.Struct, frozen=True, array_like=True, tag="prefet
 
 class FilePrefetcher:
     def __init__(
-        self, node: RaftNode, record_files: RecordFiles, calls: CallDispatcher, detector: SlowLeaderDetector
+        self,
+        node: RaftNode,
+        record_files: RecordFiles,
+        calls: CallDispatcher,
+        detector: SlowLeaderDetector,
+        chunk_push: ChunkPush,
     ) -> None:
         self._node = node
         self._detector = detector
+        self._chunk_push = chunk_push
         self._poll_states: list[dict[int, str]] = []  # For each replication: why each member lacks the files.
         self._record_files = record_files
         # By leader ID and request. They outlast the leader's polls.
@@ -105,6 +112,8 @@ class FilePrefetcher:
         node = self._node
         other_ids = [each for each in range(node.member_count) if each not in (node.member_id, leader_id)]
         try:
+            for file in request.files:
+                await self._chunk_push.store_chunks(file)
             with node.link_detector.track_copy(sum(file.size_bytes for file in request.files)):
                 absent_files = await self._record_files.fetch_files(request.files, [leader_id, *other_ids])
         except (UnavailableError, OSError) as error:

@@ -85,6 +85,7 @@ class SignedLog(Generic[State]):
         self.payloads = replica.payloads
         self.peer_files = replica.peer_files
         self.replicate_files = replica.prefetcher.replicate_files
+        self.chunk_push = replica.chunk_push
         self.record_upload = replica.slow_leader.record_upload
         self.track_upload = replica.slow_leader.track_upload
         self.require_space = SpaceCheck(replica.node, replica.payloads, replica.calls).require_space

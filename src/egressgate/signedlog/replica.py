@@ -18,6 +18,7 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.raft.record_files import RecordFiles
 from egressgate.raft.work_monitor import WorkMonitor
+from egressgate.signedlog.chunk_push import ChunkPush
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.exclusion import MemberExcluder
@@ -110,7 +111,10 @@ class LogReplica(Generic[State]):
         self.slow_leader = SlowLeaderDetector(
             self.node, settings.timing, self.calls, environment.disk, directory, disk_monitor
         )
-        self.prefetcher = FilePrefetcher(self.node, record_files, self.calls, self.slow_leader)
+        self.chunk_push = ChunkPush(self.node, peers, self.calls, self.payloads, environment)
+        self.prefetcher = FilePrefetcher(
+            self.node, record_files, self.calls, self.slow_leader, self.chunk_push
+        )
         self.key_check = KeyCheck(self.node, peers, self.store, keyring, self.calls)
         self.connection_check = ConnectionCheck(self.node, self.store, environment, self.outbound, self.calls)
         self.outbound.count_omitted_links = lambda: self.count_witnessed_links() * self.has_roster_digests()

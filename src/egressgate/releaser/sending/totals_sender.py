@@ -17,6 +17,7 @@ from egressgate.errors import FormatError, InputError, NotFoundError, Unavailabl
 from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT, MAX_TOTALS_RANGE_CHUNK_COUNT
 from egressgate.privacy._payload import pack_values
+from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks
 from egressgate.transport.transfer_window import MAX_WINDOW_FRACTION, TransferWindow
@@ -26,6 +27,7 @@ MAX_UNCHUNKED_BYTES = CHUNK_SIZE_BYTES
 # The vendor can time an upload. Only a total of over 512 clip norms needs more bytes than this, and its
 # released value shows that anyway. Fewer would reveal magnitudes below the noise.
 MIN_PACKED_VALUE_BYTES = 5
+_MAX_RANGE_BYTES = MAX_TOTALS_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES
 
 
 class _TotalsContent(NamedTuple):
@@ -37,10 +39,9 @@ def needs_chunks(totals: Mapping[str, bytes]) -> bool:
     return sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
 
 
-def _pack_message(message: TotalsChunks) -> TotalsChunks:
-    output = memoryview(bytearray(len(message.data)))
+def _pack_message(message: TotalsChunks, output: memoryview) -> TotalsChunks:
     value_size_bytes = pack_values(message.data, output, MIN_PACKED_VALUE_BYTES)
-    data = output[: len(output) // VALUE_SIZE_BYTES * value_size_bytes]
+    data = output[: len(message.data) // VALUE_SIZE_BYTES * value_size_bytes]
     return replace(message, data=data, value_size_bytes=value_size_bytes)
 
 
@@ -121,6 +122,7 @@ class TotalsSender:
 
     async def _upload_totals(self, upload: TotalsUpload, timeout_seconds: float) -> None:
         content = _TotalsContent(sum(upload.sizes_bytes.values()), upload.reading_id.hex())
+        idle_buffers: list[memoryview] = []  # New pages would cost more than the packing.
 
         async def send_range(chunks: range) -> list[int]:
             message = TotalsChunks(
@@ -131,9 +133,12 @@ class TotalsSender:
                 data=self._read_chunks(chunks),
             )
             has_whole_values = not (chunks.start * CHUNK_SIZE_BYTES | len(message.data)) % VALUE_SIZE_BYTES
+            buffer = idle_buffers.pop() if idle_buffers else allocate_buffer(_MAX_RANGE_BYTES)
             if has_whole_values and not upload.sha256:
-                message = _pack_message(message)
-            return (await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)).indexes
+                message = _pack_message(message, buffer)
+            reply = await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)
+            idle_buffers.append(buffer)
+            return reply.indexes
 
         # A new leader discards the chunks in flight, so a failover costs them twice.
         window = TransferWindow(
