@@ -16,12 +16,19 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan
 from egressgate.privacy import noise
 from egressgate.privacy.plan import decode_plan, encode_plan
+from egressgate.signedlog.chunk_push import ChunkPush
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses
 from tests.unit.gate.test_payload_replication import simulate_wide_site
 from tests.unit.gate.test_stop import stop_releases
 from tests.unit.gate.test_stop_entries import resume_releases, wait_for_stop_entry
 from tests.unit.gate.test_totals_uploads import ManualUpload, list_expected_noise
+
+
+@pytest.fixture(autouse=True)
+def lose_pushes(monkeypatch):
+    """The copy then follows the upload, so that a change can fall into it."""
+    monkeypatch.setattr(ChunkPush, "push_payloads", lambda *_: asyncio.sleep(0))
 
 
 def set_copy_rate(site, bytes_per_second):
