@@ -3,21 +3,34 @@
 A replica's *complete size* is the index of the first leaf of which it lacks a needed file. Replicas exchange
 those sizes, and each copies the files below a larger one. A record of a loss or an erasure raises a size,
 so a size counts towards a majority only once its replica has synced the site's records.
+
+A mirror's *delivered size* is the largest that a majority is known to have reached. A later receipt promises
+nothing new about those files, so a replica that returns counts for later ones before it has copied them, as
+long as one verified replica has them all. Replicas exchange delivered sizes, and forget them at a restart.
 """
 
 import asyncio
 import contextlib
+import operator
 from collections.abc import Callable
 from typing import NamedTuple
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import Spawn, open_task_scope
 from egressgate.shard.file_copies import FileChanges, FileCopier
-from egressgate.shard.peer_messages import FilesAnswer, FilesOffer, Refusal
+from egressgate.shard.peer_messages import (
+    DELIVERED_FEATURE,
+    DeliveredFilesAnswer,
+    DeliveredFilesOffer,
+    FilesAnswer,
+    FilesOffer,
+    Refusal,
+)
 from egressgate.shard.peers import Peer
 from egressgate.shard.pending_forwards import PendingForwards
 from egressgate.shard.quorum import CONFIRM_TIMEOUT_SECONDS, Quorum
-from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Heads, Snapshot
+from egressgate.shard.segments import Mirror
+from egressgate.shard.snapshot import ERASURE_KEY_PREFIX, Heads, Snapshot, SnapshotHead
 from egressgate.shard.timing import COPY_WAIT_SECONDS
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
@@ -33,6 +46,11 @@ class CompleteSizes(NamedTuple):
 class _Report(NamedTuple):
     answer: FilesAnswer
     restart_count: int  # The peer's, from before the offer.
+
+
+class _Vote(NamedTuple):
+    complete_sizes: Sizes
+    counted_sizes: Sizes  # As if the member had the files below the delivered sizes.
 
 
 class FileQuorum:
@@ -54,6 +72,8 @@ class FileQuorum:
         self._spawn = spawn
         # By key and generation: a complete size that only a minority has, and when that was first seen.
         self._minority_sizes: dict[tuple[str, int], tuple[int, float]] = {}
+        # By origin and log ID. A mirror that replaces a dropped branch has another ID.
+        self._delivered_sizes: dict[tuple[str, int], int] = {}
 
     async def confirm_sizes(
         self, snapshot: Snapshot, *, needs_largest: bool = False
@@ -102,6 +122,7 @@ class FileQuorum:
             raise quorum.build_stall_error(
                 "no majority of the shard's verified replicas has reported its files"
             )
+        self._raise_delivered_sizes(snapshot.key, heads, tuple(sizes[head.origin].majority for head in heads))
         for mirror in mirrors:
             (majority, largest, _), log = sizes[mirror.origin], (snapshot.key, mirror.generation)
             if majority >= self._minority_sizes.get(log, (0, 0.0))[0]:
@@ -142,7 +163,14 @@ class FileQuorum:
         key, heads = snapshot.key, snapshot.heads[: len(snapshot.mirrors)]
         await self._forwards.wait_for_member(peer.member_id, key, COPY_WAIT_SECONDS)
         try:
-            answer: FilesAnswer = await peer.call(FilesOffer(key, heads, self.compute_own_sizes(key, heads)))
+            offer = FilesOffer(key, heads, self.compute_own_sizes(key, heads))
+            if DELIVERED_FEATURE in (peer.feature_names or ()):
+                offer = DeliveredFilesOffer(
+                    key, heads, offer.complete_sizes, self._get_delivered_sizes(key, heads)
+                )
+            answer: FilesAnswer = await peer.call(offer)
+            if isinstance(answer, DeliveredFilesAnswer):
+                self._raise_delivered_sizes(key, heads, answer.delivered_sizes)
             self._start_copy(peer, key, heads, answer.complete_sizes, is_for_receipt=is_for_receipt)
         except EgressGateError:
             return None
@@ -150,7 +178,10 @@ class FileQuorum:
 
     def answer_offer(self, peer: Peer, call_id: int, offer: FilesOffer) -> FilesAnswer | None:
         """Return the answer, unless it is sent after a copy or a sync."""
+        if isinstance(offer, DeliveredFilesOffer):
+            self._raise_delivered_sizes(offer.key, offer.heads, offer.delivered_sizes)
         is_copying = self._start_copy(peer, offer.key, offer.heads, offer.complete_sizes, is_for_receipt=True)
+        is_copying = is_copying and not self._counts_for_offer(offer)
         if not is_copying and self._is_synced(offer.key):
             return self._build_answer(peer, offer)
         self._spawn(self._send_delayed_answer(peer, call_id, offer, is_copying))
@@ -158,32 +189,67 @@ class FileQuorum:
 
     def compute_own_sizes(self, key: str, heads: Heads) -> Sizes:
         """Return this replica's complete size for each of `heads`, or 0 if it lacks that tree."""
+        return self._compute_own_vote(key, heads).complete_sizes
+
+    def _compute_own_vote(self, key: str, heads: Heads) -> _Vote:
+        complete_sizes, counted_sizes = [], []
+        for head, mirror in zip(heads, self._find_mirrors(key, heads), strict=True):
+            indexes, delivered_size = [0], 0
+            if mirror is not None:
+                rows = self._store.files.list_missing_rows(key, mirror.generation)
+                indexes = [*(row.leaf_index for row in rows), head.size]
+                delivered_size = min(head.size, self._delivered_sizes.get((head.origin, mirror.log_id), 0))
+            complete_sizes.append(min(indexes))
+            counted_sizes.append(min(index for index in indexes if index >= delivered_size))
+        return _Vote(tuple(complete_sizes), tuple(counted_sizes))
+
+    def _find_mirrors(self, key: str, heads: Heads) -> list[Mirror | None]:
+        """Return, for each of `heads`, this replica's mirror if that includes the head's tree."""
         self._quorum.log.require_loaded()
-        store, sizes, own_heads = self._store, [], self._store.get_snapshot(key).heads
-        for head in heads:
-            mirror = store.find_mirror(head.origin)
-            if mirror and (
-                head in own_heads
-                or (
-                    head.size <= mirror.ledger.size
-                    and head.root == store.segments.compute_root(mirror, head.size)
-                )
+        store, own_heads = self._store, self._store.get_snapshot(key).heads
+
+        def has_tree(mirror: Mirror, head: SnapshotHead) -> bool:
+            return head in own_heads or (
+                head.size <= mirror.ledger.size
+                and head.root == store.segments.compute_root(mirror, head.size)
+            )
+
+        return [
+            mirror if (mirror := store.find_mirror(head.origin)) and has_tree(mirror, head) else None
+            for head in heads
+        ]
+
+    def _get_delivered_sizes(self, key: str, heads: Heads) -> Sizes:
+        return tuple(
+            min(head.size, self._delivered_sizes.get((head.origin, mirror.log_id), 0)) if mirror else 0
+            for head, mirror in zip(heads, self._find_mirrors(key, heads), strict=True)
+        )
+
+    def _raise_delivered_sizes(self, key: str, heads: Heads, sizes: Sizes) -> None:
+        for mirror, size in zip(self._find_mirrors(key, heads), sizes, strict=False):
+            if mirror is not None and size > self._delivered_sizes.get(
+                log := (mirror.origin, mirror.log_id), 0
             ):
-                rows = store.files.list_missing_rows(key, mirror.generation)
-                sizes.append(min(head.size, rows[0].leaf_index) if rows else head.size)
-            else:
-                sizes.append(0)
-        return tuple(sizes)
+                self._delivered_sizes[log] = size
+
+    def _counts_for_offer(self, offer: FilesOffer) -> bool:
+        """Return whether a copy from the offer's sender cannot raise this replica's vote."""
+        if not (isinstance(offer, DeliveredFilesOffer) and self._quorum.log.is_loaded):
+            return False
+        with contextlib.suppress(EgressGateError):
+            sizes = self._compute_own_vote(offer.key, offer.heads).counted_sizes
+            return all(map(operator.ge, sizes, offer.complete_sizes))
+        return False
 
     def _evaluate_reports(
         self, key: str, heads: Heads, reports: dict[Peer, _Report | None]
     ) -> tuple[dict[str, CompleteSizes] | None, bool]:
         """Return the sizes, if a majority has reported, and whether further waiting cannot raise them."""
-        group, own_sizes = self._quorum.group, self.compute_own_sizes(key, heads)
+        group, own_vote = self._quorum.group, self._compute_own_vote(key, heads)
         is_synced = self._is_synced(key)
-        votes = [own_sizes] if self._is_verified(key) and is_synced else []
+        votes = [own_vote] if self._is_verified(key) and is_synced else []
         peer_votes = [
-            report.answer.complete_sizes
+            _read_vote(report.answer)
             for peer, report in reports.items()
             if report
             and report.answer.is_verified
@@ -191,18 +257,17 @@ class FileQuorum:
             and self._quorum.is_included(peer)
         ]
         # A member that lacks one of the trees says nothing about the files that a majority holds.
-        votes = [sizes for sizes in votes + peer_votes if all(sizes)]
+        votes = [vote for vote in votes + peer_votes if all(vote.complete_sizes)]
         pending_peers = group.peers.values() - reports.keys()
         if len(votes) < group.majority:
             return None, is_synced and not pending_peers
-        reported = [own_sizes, *(report.answer.complete_sizes for report in reports.values() if report)]
-        majority_sizes, largest_sizes = select_sizes(votes, group.majority), select_sizes(reported, 1)
+        reported = [report.answer.complete_sizes for report in reports.values() if report]
+        largest_sizes = select_sizes([own_vote.complete_sizes, *reported], 1)
+        majority_sizes, head_sizes = _count_votes(votes, group.majority), tuple(head.size for head in heads)
+        if self._copier.has_advancing_copy(key):
+            own_vote = _Vote(largest_sizes, select_sizes([largest_sizes, own_vote.counted_sizes], 1))
         pending_count = len(pending_peers - self._quorum.silent_peers)
-        best_votes = [
-            largest_sizes if self._copier.has_advancing_copy(key) else own_sizes,
-            *peer_votes,
-            *[tuple(head.size for head in heads)] * pending_count,
-        ]
+        best_votes = [own_vote, *peer_votes, *[_Vote(head_sizes, head_sizes)] * pending_count]
         sizes = dict(
             zip(
                 (head.origin for head in heads),
@@ -210,7 +275,7 @@ class FileQuorum:
                 strict=True,
             )
         )
-        return sizes, select_sizes(best_votes, group.majority) == majority_sizes
+        return sizes, _count_votes(best_votes, group.majority) == majority_sizes
 
     def _is_synced(self, key: str) -> bool:
         snapshots = map(self._store.get_snapshot, (key, ERASURE_KEY_PREFIX + key))
@@ -218,14 +283,19 @@ class FileQuorum:
 
     def _build_answer(self, peer: Peer, offer: FilesOffer) -> FilesAnswer:
         may_count = self._is_verified(offer.key) and self._quorum.is_included(peer)
-        return FilesAnswer(self.compute_own_sizes(offer.key, offer.heads), may_count)
+        vote = self._compute_own_vote(offer.key, offer.heads)
+        if not isinstance(offer, DeliveredFilesOffer):
+            return FilesAnswer(vote.complete_sizes, may_count)
+        delivered_sizes = self._get_delivered_sizes(offer.key, offer.heads)
+        return DeliveredFilesAnswer(vote.complete_sizes, may_count, delivered_sizes, vote.counted_sizes)
 
     async def _send_delayed_answer(
         self, peer: Peer, call_id: int, offer: FilesOffer, is_copying: bool
     ) -> None:
         if is_copying:
             await self._copier.open_changes(offer.key).wait_until(
-                lambda: not self._copier.has_advancing_copy(offer.key), COPY_WAIT_SECONDS
+                lambda: not self._copier.has_advancing_copy(offer.key) or self._counts_for_offer(offer),
+                COPY_WAIT_SECONDS,
             )
         try:
             answer = self._build_answer(peer, offer)
@@ -255,6 +325,19 @@ async def _wait_for_change(changes: FileChanges, deadline: float) -> None:
     count, timeout_seconds = changes.change_count, deadline - asyncio.get_running_loop().time()
     # A copy's stall is no change, so the reports are also evaluated at intervals.
     await changes.wait_until(lambda: changes.change_count != count, min(timeout_seconds, MIN_OVERDUE_SECONDS))
+
+
+def _read_vote(answer: FilesAnswer) -> _Vote:
+    counted_sizes = (
+        answer.counted_sizes if isinstance(answer, DeliveredFilesAnswer) else answer.complete_sizes
+    )
+    return _Vote(answer.complete_sizes, counted_sizes)
+
+
+def _count_votes(votes: list[_Vote], majority: int) -> Sizes:
+    """Return the sizes for which a majority counts, and below which one member has every file."""
+    counted_sizes = select_sizes([vote.counted_sizes for vote in votes], majority)
+    return tuple(map(min, counted_sizes, select_sizes([vote.complete_sizes for vote in votes], 1)))
 
 
 def select_sizes(votes: list[Sizes], member_count: int) -> Sizes:

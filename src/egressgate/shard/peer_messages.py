@@ -182,6 +182,15 @@ class AbsenceStatement(_Message, frozen=True, tag=52):
     incarnation: int  # The receiver's. The statement covers no later one.
 
 
+class DeliveredFilesOffer(FilesOffer, frozen=True, tag=54):
+    delivered_sizes: tuple[int, ...]  # The sender knows that a majority has held every file below these.
+
+
+class DeliveredFilesAnswer(FilesAnswer, frozen=True, tag=55):
+    delivered_sizes: tuple[int, ...]
+    counted_sizes: tuple[int, ...]  # Like `complete_sizes`, as if the receiver had the delivered files.
+
+
 # A replica drops a frame that has an unknown message. One that does not know these offers gives them an empty
 # `Answer`, because no origin contains a space.
 DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
@@ -194,9 +203,12 @@ REFILL_STATUS_REQUEST = Offer("refill status/1", (), [])
 TRANSFER_FEATURE = "transfer/2"  # `TransferPageRequest`. New fields of `SiteLedger` need another name.
 WORKERS_FEATURE = "ingest-workers/1"  # `ForwardsRequest` and `CompleteRangeRequest`.
 OBJECTS_FEATURE = "object-parts/1"  # `PartsOffer`.
+DELIVERED_FEATURE = "delivered-sizes/1"  # `DeliveredFilesOffer`.
 # Every supported release has these, but a replica of 0.6.0 still requires its peers to report them.
 _BASE_FEATURES = ("rosters", "proposal-revision", "payload-files", "erasure", "targeted-proposals")
-OWN_FEATURES = PeerFeatures((*_BASE_FEATURES, TRANSFER_FEATURE, WORKERS_FEATURE, OBJECTS_FEATURE))
+OWN_FEATURES = PeerFeatures(
+    (*_BASE_FEATURES, TRANSFER_FEATURE, WORKERS_FEATURE, OBJECTS_FEATURE, DELIVERED_FEATURE)
+)
 
 PeerRequest = (
     Offer
@@ -209,6 +221,7 @@ PeerRequest = (
     | RemovalRequest
     | TransferPageRequest
     | PartsOffer
+    | DeliveredFilesOffer
     | StateNotice
     | AbsenceStatement
 )
@@ -229,5 +242,6 @@ PeerReply = (
     | PartsAnswer
     | MemberReport
     | EpochAnswer
+    | DeliveredFilesAnswer
 )
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.
