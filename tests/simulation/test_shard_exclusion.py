@@ -201,6 +201,21 @@ async def test_command_is_refused_for_a_running_member_a_known_restore_and_a_min
 
 
 @simulate
+async def test_pair_that_is_known_to_be_restored_waits_for_the_excluded_member() -> None:
+    shard = await ScriptedShard().start_shard()
+    await shard.form_view(0, 1)
+    await shard.form_view(0, 1, 2)
+    await shard.try_delivery(0, 2)
+    shard.connect_members()
+    backup = Backup(shard.backups[0, ViewPhase.COMPLETE].files | {RESTORE_TIME_FILE_NAME: b"1"}, {})
+    await shard.reboot_member(0, backup)
+    await shard.reboot_member(1, EMPTY_BACKUP)
+    assert await shard.check_receipt(0, 1) == 0
+    assert (await read_membership(shard, 0)).awaited_ids == (2,)
+    assert await shard.check_receipt(0, 1, 2) == 3
+
+
+@simulate
 async def test_pair_resumes_after_damage_to_a_membership_record() -> None:
     shard = await ScriptedShard().start_shard()
     await shard.form_view(0, 1)

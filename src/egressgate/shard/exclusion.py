@@ -104,24 +104,27 @@ class ShardExcluder:
         return MemberReport(state)
 
     def build_report(self) -> MembershipReport:
-        excluded_ids, states = self.list_excluded_ids(), self.monitor.get_latest_states()
-        is_verified = self._get_verification().is_caught_up()
-        verified_count = (is_verified and self._member_id not in excluded_ids) + sum(
-            state.is_verified for member_id, state in states.items() if member_id not in excluded_ids
-        )
-        is_stalled = not is_verified or verified_count < self._quorum.group.majority
-        awaited_ids = [
-            member_id for member_id in self.monitor.list_silent_ids() if member_id not in excluded_ids
-        ]
+        states = (self.find_own_state(), *self.monitor.get_latest_states().values())
         # Only an exclusion that is complete on every disk lets the included members reboot.
-        is_pending = any(
-            state is None or state.membership.phase == ViewPhase.BOUND
-            for state in (self.find_own_state(), *states.values())
+        is_pending = any(state is None or state.membership.phase == ViewPhase.BOUND for state in states)
+        excluded_ids = () if is_pending else self.list_excluded_ids()
+        return MembershipReport(excluded_ids=excluded_ids, awaited_ids=self.list_awaited_ids())
+
+    def list_awaited_ids(self) -> tuple[int, ...]:
+        excluded_ids, states = self.list_excluded_ids(), self.monitor.get_latest_states()
+        verification, silent_ids = self._get_verification(), self.monitor.list_silent_ids()
+        verified_ids = {member_id for member_id, state in states.items() if state.is_verified}
+        if (
+            verification.is_caught_up()
+            and len({self._member_id, *verified_ids} - set(excluded_ids)) >= self._quorum.group.majority
+        ):
+            return ()
+        awaited_ids = [member_id for member_id in silent_ids if member_id not in excluded_ids]
+        # Without a view that is complete on every included disk, a catch-up needs the excluded members too.
+        lacks_view = self.get_membership().phase == ViewPhase.RELEASING or (
+            verification.source_ids is None and not verification.is_complete
         )
-        return MembershipReport(
-            excluded_ids=() if is_pending else excluded_ids,
-            awaited_ids=tuple(awaited_ids) if is_stalled else (),
-        )
+        return tuple(awaited_ids or (silent_ids if lacks_view else ()))
 
     def list_excluded_ids(self) -> tuple[int, ...]:
         """Return those of the newest view that this replica, or a peer that answers, still obeys."""
@@ -189,10 +192,7 @@ class ShardExcluder:
                 if member_id not in view.excluded_ids
             ]
             return set(member_ids) <= set(view.excluded_ids) and all(
-                state
-                and state.is_verified
-                and state.membership.phase == ViewPhase.COMPLETE
-                and state.membership.has_same_view(view)
+                state and state.is_verified and state.membership.is_complete_in(view)
                 for state in included_states
             )
 

@@ -47,6 +47,9 @@ class ShardMembership(msgspec.Struct, frozen=True, array_like=True, tag="members
     def has_same_view(self, other: "ShardMembership") -> bool:
         return (self.epoch, self.excluded_ids) == (other.epoch, other.excluded_ids)
 
+    def is_complete_in(self, view: "ShardMembership") -> bool:
+        return self.phase == ViewPhase.COMPLETE and self.has_same_view(view)
+
     def has_left_view(self, view: "ShardMembership") -> bool:
         """A lower epoch proves nothing, because that replica may yet adopt the view."""
         return self.epoch > view.epoch or (self.phase == ViewPhase.RELEASING and self.has_same_view(view))
@@ -63,6 +66,10 @@ class ShardMemberState(msgspec.Struct, frozen=True, array_like=True):
     suspected_ids: tuple[int, ...] = ()  # The members that it would exclude, in ascending order.
     is_enabled: bool = False  # Whether it knows that every member's release can exclude.
     is_restored: bool = False  # Whether it is unverified, and knows that its disk is old or new.
+
+    def has_lost_view(self, view: ShardMembership) -> bool:
+        """Every member of a complete `view` was once bound to it, so a lower epoch shows an old disk."""
+        return self.membership.epoch < view.epoch and not self.is_verified
 
 
 @dataclass(frozen=True)
@@ -159,24 +166,33 @@ class MemberSurvey:
         )
 
     def _is_view_current(self, view: ShardMembership) -> bool:
-        """Every included member was once bound, so a lower epoch shows that its disk is one of the lost."""
-        states = [self.states.get(member_id) for member_id in self.list_included_ids(view.excluded_ids)]
-        return all(
-            state
-            and (
-                (state.membership.phase == ViewPhase.COMPLETE and state.membership.has_same_view(view))
-                or (state.membership.epoch < view.epoch and not state.is_verified)
-            )
-            for state in states
+        states = self._list_included_states(view.excluded_ids)
+        return (
+            len(states) + len(view.excluded_ids) == self.member_count
+            and all(state.membership.is_complete_in(view) or state.has_lost_view(view) for state in states)
+            and not self._exceeds_fault_bound(view)
         )
 
+    def _exceeds_fault_bound(self, view: ShardMembership) -> bool:
+        """Return whether a majority is visibly restored. An excluded member may then have a newer state."""
+        states = self._list_included_states(view.excluded_ids)
+        return sum(state.is_restored or state.has_lost_view(view) for state in states) >= self.majority
+
     def _is_view_broken(self, view: ShardMembership) -> bool:
-        """Return whether some included member will never be complete in `view`, or is so no longer."""
-        return any(member_id not in view.excluded_ids for member_id in self.absent_ids) or any(
-            state.membership.has_left_view(view)
-            or (state.membership.epoch == view.epoch and not state.membership.has_same_view(view))
-            or (view.phase == ViewPhase.BOUND and not state.is_verified)
-            for state in self._list_included_states(view.excluded_ids)
+        """Return whether `view` can serve no catch-up, so that one from all members must become possible."""
+
+        def is_out_of_view(state: ShardMemberState) -> bool:
+            record = state.membership
+            if record.has_left_view(view) or (record.epoch == view.epoch and not record.has_same_view(view)):
+                return True
+            if view.phase == ViewPhase.BOUND:
+                return not state.is_verified
+            return record.epoch < view.epoch and state.is_verified
+
+        return (
+            any(member_id not in view.excluded_ids for member_id in self.absent_ids)
+            or any(map(is_out_of_view, self._list_included_states(view.excluded_ids)))
+            or self._exceeds_fault_bound(view)
         )
 
     def _is_view_outdated(self, view: ShardMembership) -> bool:

@@ -134,7 +134,7 @@ class ShardReplica:
             self.log,
             self._exchanger,
             lambda: self.verification.incarnation,
-            lambda: self.exclusion.build_report().awaited_ids,
+            lambda: self.exclusion.list_awaited_ids(),
         )
         self.quota: SiteQuota = SiteQuota(
             environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB

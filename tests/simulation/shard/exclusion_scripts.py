@@ -222,6 +222,7 @@ async def run_delivery_after_catch_up_from_partner() -> None:
     shard = await ScriptedShard().start_shard()
     await shard.form_view(0, 1)
     await shard.reboot_member(1, EMPTY_BACKUP)
+    shard.hold_polls(1, 0)
     await asyncio.sleep(SETTLING_SECONDS)
     await shard.try_delivery(1, 2)
     await shard.revive_pair(1)
