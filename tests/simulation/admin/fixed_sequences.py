@@ -10,8 +10,10 @@ from tests.simulation.admin.steps import parse_steps
 CHECK_TIMEOUT_SECONDS = 30.0  # Of each command, in virtual time.
 
 
-def run_check_after(steps: str) -> Callable[[Callable[[Simulation], None]], Callable[[], None]]:
-    """Return a decorator that converts a function of the `Simulation` to a test."""
+def run_check_after(
+    steps: str, seed_count: int = 1
+) -> Callable[[Callable[[Simulation], None]], Callable[[], None]]:
+    """Return a decorator that converts a function of the `Simulation` to a test, which runs each seed."""
 
     def create_test(check_simulation: Callable[[Simulation], None]) -> Callable[[], None]:
         def run_check(simulation: Simulation) -> None:
@@ -22,7 +24,8 @@ def run_check_after(steps: str) -> Callable[[Callable[[Simulation], None]], Call
             with mock.patch.multiple(
                 schedule, heal_and_check=run_check, check_erasures=mock.DEFAULT, check_removal=mock.DEFAULT
             ):
-                schedule.run_steps(0, parse_steps(steps))
+                for seed in range(seed_count):
+                    schedule.run_steps(seed, parse_steps(steps))
 
         return run_test
 
