@@ -200,6 +200,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [accumulator](accumulator.md): The accumulator, its summed part, and threads that share one array of totals
 - [vendor-credential-tests](vendor-credential-tests.md): An independent test of the vendor's credential changes
 - [vendor-credentials](vendor-credentials.md): The vendor's credentials are revoked in the model log's roster chain
+- [shard-exclusion](shard-exclusion.md): Exclusion on a shard, and a replica that returns
 - [stop-check](stop-check.md): The running node answers `node check-stop`
 - [shard-cost](shard-cost.md): A shard's CPU time and memory for adapters
 - [ingest-processes](ingest-processes.md): A shard replica's worker processes
