@@ -85,6 +85,7 @@ async def test_verified_leader_does_not_ask_the_member_that_the_command_excludes
     await asyncio.sleep(DEFAULT_EXCLUSION_TIMEOUT_SECONDS + 5)
     site.gates[2].cut_power()
     site.gates[1].start_process()
+    await wait_until(lambda: site.gates[0].program.log.excluder.build_report().awaited_ids)
     await site.call_gate("owner", EXCLUDE_MEMBER, EXCLUDE_LAST)
     await wait_until(
         lambda: (leader := site.find_leader()) and leader.program.log.restore_check.is_checked, 1
