@@ -134,8 +134,9 @@ class MemberExcluder:
         return self.build_report()
 
     async def select_file_sources(self, member_ids: Collection[int]) -> list[int]:
-        """Omit the silent members that another has excluded. A log that is catching up lacks that entry."""
-        statuses = await self._fetch_statuses(member_ids, self._timing.exclusion_probe_seconds)
+        """Omit the silent members that any log excludes. A log that is catching up lacks that entry."""
+        asked_ids = (self._node.member_id, *member_ids)
+        statuses = await self._fetch_statuses(asked_ids, self._timing.exclusion_probe_seconds)
         excluded_ids = {member_id for status in statuses.values() for member_id in status.excluded_ids}
         return [
             member_id for member_id in member_ids if member_id in statuses or member_id not in excluded_ids
