@@ -54,6 +54,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [adaptive-upload](adaptive-upload.md): Request sizes, slow replicas and repeated bytes
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own
+- [exclusion](exclusion.md): A Raft group excludes a dead member
 - [restart-rule](restart-rule.md): A marker on tmpfs decides whether a restarted replica is trusted
 - [backups](backups.md): A backup is a tar archive that another process reads from the data directory
 - [replication-rules](replication-rules.md): The rules and timers of calls, elections, restores and shards
