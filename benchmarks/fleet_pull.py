@@ -145,10 +145,16 @@ def main() -> None:
     parser.add_argument("--pulls", type=int, default=3, help="each is of a new version")
     parser.add_argument("--vendor-mbit", type=int, default=links.VENDOR_RATE_MBIT)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--link", type=int, nargs=2, metavar=("MBIT", "MS"), help="of every site")
     parser.set_defaults(shards=1, witnesses=4, port_offset=0, no_phases=True)
     arguments = parser.parse_args()
     links.enter_emulated_network(__spec__.name)
     site_links, failure_count = links.choose_links(arguments.sites, arguments.seed), 0
+    if arguments.link:
+        subnet = 16 * links.ROUND_TRIPS_MS.index(arguments.link[1])
+        site_links = [
+            links.Link(f"198.18.{subnet}.{index + 1}", *arguments.link) for index in range(arguments.sites)
+        ]
     with tempfile.TemporaryDirectory(prefix="fleet-pull-") as name:
         links.create_links(site_links, directory := Path(name), "site-router", "vendor-router")
         limit_vendor_uplink(arguments.vendor_mbit)
