@@ -79,9 +79,15 @@ class Session:
         urls = (self.config and self.config.ingest_urls) or ()
         return tuple(f"{url}/{mirror.shard}-{index % len(mirror.urls)}" for index, url in enumerate(urls))
 
-    def get_payload_urls(self, mirror: Mirror) -> tuple[str, ...]:
-        """Return every base URL for `READ_SITE_CHUNKS`, those of the ingest nodes first."""
-        return (*self.list_ingest_urls(mirror), *self.get_shard_urls(mirror))
+    def get_payload_urls(self, mirror: Mirror, reader_index: int) -> tuple[str, ...]:
+        """Return every base URL for `READ_SITE_CHUNKS`, those of the ingest nodes first.
+
+        Consecutive values of `reader_index` start at consecutive nodes.
+        """
+        groups = (self.list_ingest_urls(mirror), self.get_shard_urls(mirror))
+        return tuple(
+            urls[(reader_index + index) % len(urls)] for urls in groups for index in range(len(urls))
+        )
 
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)

@@ -179,35 +179,47 @@ async def _scan_columns(
     return [read for read in reader.reads.values() if read.error is not None]
 
 
+class _Stream(NamedTuple):
+    """Reads one range at a time. The streams prefer different nodes, so a faster node serves more ranges."""
+
+    groups: dict[Mirror | None, ShardClient]
+    window: TransferWindow
+
+
 class _RangeReader:
     def __init__(self, session: Session, job: _ScanJob, spool: Spool | None) -> None:
         self.reads = {slot: SiteRead(slot, enrolment, []) for slot, enrolment in job.enrolments.items()}
         self._releases = job.releases
         self._spool = spool
         self._timeout_seconds = session.page_timeout_seconds
-        # The seed chooses each shard's first replica, so the processes use all of them.
-        self._groups: dict[Mirror | None, ShardClient] = {
-            mirror: ShardClient(
-                session.http,
-                session.get_shard_urls(mirror),
-                history=CallHistory(random.Random(job.process_index)),
+        mirrors = {enrolment.mirror for enrolment in job.enrolments.values() if enrolment.mirror}
+        history, first_index = CallHistory(random.Random(0)), job.process_index * CONCURRENT_RANGE_COUNT
+        self._streams = [
+            _Stream(
+                {
+                    mirror: ShardClient(
+                        session.http,
+                        session.get_payload_urls(mirror, index),
+                        history=history,
+                        is_ordered=True,
+                    )
+                    for mirror in mirrors
+                },
+                TransferWindow(max_range_length=MAX_SITE_CHUNK_COUNT),
             )
-            for mirror in {enrolment.mirror for enrolment in job.enrolments.values() if enrolment.mirror}
-        }
-        self._windows = [
-            TransferWindow(max_range_length=MAX_SITE_CHUNK_COUNT) for _ in range(CONCURRENT_RANGE_COUNT)
+            for index in range(first_index, first_index + CONCURRENT_RANGE_COUNT)
         ]
 
     async def fill_ranges(self, ranges: Sequence[PayloadRange]) -> None:
         queue = deque(ranges)
 
-        async def fill_queued_ranges(window: TransferWindow) -> None:
+        async def fill_queued_ranges(stream: _Stream) -> None:
             while queue:
-                await self._fill_range(queue.popleft(), window)
+                await self._fill_range(queue.popleft(), stream)
 
-        await gather_results(map(fill_queued_ranges, self._windows))
+        await gather_results(map(fill_queued_ranges, self._streams))
 
-    async def _fill_range(self, item: PayloadRange, window: TransferWindow) -> None:
+    async def _fill_range(self, item: PayloadRange, stream: _Stream) -> None:
         (slot, source), (_, start_bytes, target) = self._releases[item.release_index], item
         if isinstance(source, int):
             if self._spool is None:
@@ -223,7 +235,7 @@ class _RangeReader:
         mirror, offsets = read.enrolment.mirror, range(start_bytes, start_bytes + len(target))
         try:
             await copy_bytes(
-                self._groups[mirror], source, offsets, write_bytes, self._timeout_seconds, window
+                stream.groups[mirror], source, offsets, write_bytes, self._timeout_seconds, stream.window
             )
         except (VerificationError, NotFoundError) as error:
             record_failure(read, source, error)

@@ -97,6 +97,7 @@ class ShardClient:
     """Calls a group in which every member answers alike.
 
     A replica passes the `relays` through its followers, and `fails_fast`, because it has a backoff.
+    With `is_ordered`, the client prefers `urls` in their order, and otherwise in a random one.
     """
 
     def __init__(
@@ -109,11 +110,13 @@ class ShardClient:
         relays: Paths | None = None,
         fails_fast: bool = False,
         negotiator: CodingNegotiator | None = None,
+        is_ordered: bool = False,
     ) -> None:
         self._paths = {None: http, **(relays or {})}
         self._credentials = credentials
         self._history = history or _create_history(credentials)
-        self._urls = self._history.shuffle_targets(_require_urls(urls))
+        urls = _require_urls(urls)
+        self._urls = urls if is_ordered else self._history.shuffle_targets(urls)
         self._fails_fast = fails_fast
         self._negotiator = negotiator
 
