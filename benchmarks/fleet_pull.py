@@ -29,11 +29,10 @@ import numpy as np
 from benchmarks import fleet_measurements as measure
 from benchmarks.adapter_night import links
 from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
-from benchmarks.scripted_reader import SMALL_PLAN_TOML, open_model_reader, verify_versions
+from benchmarks.scripted_reader import SMALL_PLAN_TOML, open_model_reader, pull_newest_model
 from benchmarks.scripted_site import Vendor
 from benchmarks.weekly_merge import build_adapter_plan, deliver_fleet, parse_plan
 from egressgate.aggregator import fetch_model, initialize_model, run_operation
-from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS
 from egressgate.cluster.control import Cluster
 from egressgate.errors import EgressGateError
 from egressgate.lineage.model_file import encode_model
@@ -76,8 +75,7 @@ def pull_at_sites(directory: Path, barrier: Barrier, sites: Sequence[tuple[int, 
             thread_barrier.wait()
             start_seconds, start_cpu_seconds = time.perf_counter(), time.thread_time()
             try:
-                manifest = (await verify_versions(reader))[-1].manifest
-                model = await reader.read_model(manifest, QUORUM_TIMEOUT_SECONDS)
+                model = await pull_newest_model(reader)
                 failure = None if model == expected_model else "the model is not the published one"
             except EgressGateError as error:
                 failure = str(error)

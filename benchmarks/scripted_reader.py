@@ -40,6 +40,18 @@ async def open_model_reader(vendor: Vendor, slot: int) -> AsyncIterator[ModelRea
 async def verify_versions(reader: ModelReader) -> tuple[VersionUsage, ...]:
     """Return every version, or raise unless the model log and its witnesses confirm them."""
     await reader.cross_check(QUORUM_TIMEOUT_SECONDS)
+    return _list_confirmed_versions(reader)
+
+
+async def pull_newest_model(reader: ModelReader) -> bytes:
+    """The steps of `Auditor.pull_model` that leave the site."""
+    await reader.refresh_view(QUORUM_TIMEOUT_SECONDS)
+    async with reader.prefetch_model(None, QUORUM_TIMEOUT_SECONDS) as read_model:
+        await reader.check_witnesses(QUORUM_TIMEOUT_SECONDS)
+        return await read_model(_list_confirmed_versions(reader)[-1].manifest)
+
+
+def _list_confirmed_versions(reader: ModelReader) -> tuple[VersionUsage, ...]:
     if (assessment := reader.assess_view()).violations or not reader.is_confirmed:
         raise UnavailableError(f"the model log is not confirmed: {assessment.violations + assessment.lags}")
     return list_versions(reader.history)

@@ -331,7 +331,8 @@ def select_plan(arguments: argparse.Namespace) -> bytes:
 
 def deliver_week(directory: Path, slots: range, arguments: argparse.Namespace) -> None:
     """Leave a stopped cluster in `directory`, with the expected sums."""
-    cluster = start_cluster(directory, ClusterOptions(site_count=1, shard_count=arguments.shards))
+    options = ClusterOptions(site_count=1, shard_count=arguments.shards, payload_uri=arguments.payload_uri)
+    cluster = start_cluster(directory, options)
     try:
         sums = deliver_fleet(directory / "vendor", plan_toml := select_plan(arguments), slots)
         (directory / SUMS_FILE_NAME).write_bytes(pickle.dumps(sums))
@@ -377,6 +378,7 @@ def main() -> None:
     parser.add_argument("--tensors", type=int, help="with --values: one adapter of this many tensors")
     parser.add_argument("--nights", type=int, default=0, help="the same for every site")
     parser.add_argument("--dtype", help="run `model init` with it first")
+    parser.add_argument("--payload-uri", help="an empty prefix in an object store, for the payload files")
     parser.add_argument("--cache", type=Path, help="keep the delivered week here, for runs with equal sizes")
     parser.add_argument("--no-reference", action="store_true", help="leave the check to `model verify`")
     arguments = parser.parse_args()

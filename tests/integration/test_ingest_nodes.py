@@ -39,10 +39,19 @@ from tests.support.machines import NGINX, Balancer, MachineCluster, allocate_add
 from tests.support.object_store import SECRET_KEY
 from tests.support.store_servers import run_minio
 
-DIMENSION = 2**16
+DIMENSION = 2**16 + 1  # A merge streams it.
 PLAN = Plan(
     privacy_unit="contract_id",
-    queries=(Query(name="adapter", kind="vector_sum", column="update", dimension=DIMENSION, clip_norm=1.0),),
+    queries=(
+        Query(
+            name="adapter",
+            kind="vector_sum",
+            column="update",
+            dimension=DIMENSION,
+            encoding="int16",
+            clip_norm=1.0,
+        ),
+    ),
 )
 PAYLOAD_SIZE_BYTES = PLAN.queries[0].payload_size_bytes
 ABSENT_CHUNKS = SiteChunksRequest(origin="vendor.example/absent/00", generation=0, index=0, start=0, end=1)
@@ -151,7 +160,8 @@ def test_every_payload_passes_an_ingest_node_until_the_last_one_is_dead(
         ):
             (release,) = cluster.run_as("auditor", "audit")["releases"]
             assert len(read_mirrored_chunks(cluster, release["index"])) == PAYLOAD_SIZE_BYTES
-        cluster.run_as("operator", "model", "merge", "--label", "first")
+        with expect_growth(cluster, nodes, "ingest_served_bytes_total", PAYLOAD_SIZE_BYTES):
+            cluster.run_as("operator", "model", "merge", "--label", "first")
         with expect_growth(cluster, nodes, "ingest_served_bytes_total", 8 * DIMENSION):
             cluster.run_as("auditor", "model", "pull", "--output", tmp_path / "model")
         assert (

@@ -299,22 +299,12 @@ class Auditor:
                 site_plan = await self._fetch_release_plan(timeout_seconds)
                 plan = site_plan if site_plan and query_name in site_plan.queries_by_name else None
             # 2. The model log is witnessed, extends every earlier view, and agrees with its witnesses.
-            await self._model.cross_check(timeout_seconds)
-            self._status = None
-            assessment = self._model.assess_view()
-            assessment.violations += self._store.list_forks("model")
-            _raise_first_finding(assessment, is_lag_fatal=version is None and not self._model.is_confirmed)
-            versions = list_versions(self._model.history)
-            version = len(versions) if version is None else version
-            if not 1 <= version <= len(versions):
-                _raise_first_finding(assessment, is_lag_fatal=not self._model.is_confirmed)
-                newest = f"the newest is {len(versions)}" if versions else "the vendor has not merged one yet"
-                raise NotFoundError(f"the model log has no such version; {newest}")
-            if (removal := self._records.find_removal()) and (chain := self._records.site.chain):
-                removal.check_pull(chain.enrolment.site, version)
-            # 3. The file is the one that the version's manifest names.
-            manifest = versions[version - 1].manifest
-            model = await self._model.read_model(manifest, timeout_seconds)
+            await self._model.refresh_view(timeout_seconds)
+            async with self._model.prefetch_model(version, timeout_seconds) as read_model:
+                await self._model.check_witnesses(timeout_seconds)
+                manifest = self._select_manifest(version)
+                # 3. The file is the one that the version's manifest names.
+                model = await read_model(manifest)
             if query_name is None:
                 return manifest, model
             from egressgate.lineage.model_file import extract_query  # It imports NumPy.
@@ -324,6 +314,22 @@ class Auditor:
             else:
                 layout = find_layout(model, query_name, plan)
             return manifest, extract_query(model, query_name, layout)
+
+    def _select_manifest(self, version: int | None) -> Manifest:
+        """Raise unless the checked view of the model log lets this site pull `version`, or the newest."""
+        self._status = None
+        assessment = self._model.assess_view()
+        assessment.violations += self._store.list_forks("model")
+        _raise_first_finding(assessment, is_lag_fatal=version is None and not self._model.is_confirmed)
+        versions = list_versions(self._model.history)
+        version = len(versions) if version is None else version
+        if not 1 <= version <= len(versions):
+            _raise_first_finding(assessment, is_lag_fatal=not self._model.is_confirmed)
+            newest = f"the newest is {len(versions)}" if versions else "the vendor has not merged one yet"
+            raise NotFoundError(f"the model log has no such version; {newest}")
+        if (removal := self._records.find_removal()) and (chain := self._records.site.chain):
+            removal.check_pull(chain.enrolment.site, version)
+        return versions[version - 1].manifest
 
     async def _fetch_release_plan(self, timeout_seconds: float) -> Plan | None:
         """Return the plan of the site's next release. A stored copy of the log may lack an approval."""

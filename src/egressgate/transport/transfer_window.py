@@ -32,6 +32,9 @@ MAX_REQUEST_COUNT = 32
 MAX_WINDOW_CHUNK_COUNT = 256
 # A delivery starts with this many in flight. They take 10.5 s at 1 Mbit/s, within a proxy's timeout of 15 s.
 INITIAL_DELIVERY_CHUNK_COUNT = 10
+# A pull starts with a chunk on each connection. Later requests on them fill 130 Mbit/s at 250 ms.
+MAX_PULL_CONNECTION_COUNT = 16
+PULL_CHUNKS_PER_CONNECTION = 24
 # With its other fields, such a range fits nginx's default body limit.
 PROXY_RANGE_LENGTH = MAX_CHUNK_REQUEST_BYTES // CHUNK_SIZE_BYTES - 1
 # Requests that start together overflow a slow link's queue, so they are spread over the least latency.
@@ -128,6 +131,42 @@ class TransferWindow:
                 self._max_chunks_per_second * MAX_LATENCY_FACTOR * self._min_latency_seconds,
             ),
         )
+
+
+class PullWindow(TransferWindow):
+    """The window of a site's download of `chunk_count` chunks. See journal/fleet-pull.md.
+
+    A connection needs several round trips to reach its rate, so those of a large file all start at once. Each
+    slow reply ends one. Once few are left, or after a failure, it is an ordinary window.
+    """
+
+    def __init__(self, chunk_count: int) -> None:
+        super().__init__(int(MAX_WINDOW_FRACTION * chunk_count))
+        request_count = min(chunk_count // PULL_CHUNKS_PER_CONNECTION, MAX_PULL_CONNECTION_COUNT)
+        self._is_ordinary = request_count <= FAST_REQUEST_COUNT
+        if not self._is_ordinary:
+            self.request_count = request_count
+        self._fast_reply_count = 0
+
+    def record_failure(self, range_length: int) -> None:
+        super().record_failure(range_length)
+        self._is_ordinary = True
+
+    def record_reply(
+        self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
+    ) -> None:
+        if self._is_ordinary:
+            super().record_reply(range_length, accepted_count, latency_seconds, unsent_count)
+            return
+        if latency_seconds > WINDOW_SECONDS:
+            self.request_count -= 1
+            self._is_ordinary = self.request_count <= FAST_REQUEST_COUNT
+        elif latency_seconds <= 2 / 3 * WINDOW_SECONDS:
+            self._fast_reply_count += 1  # The first ones, on connections that were open, prove little.
+            self.range_length = min(1 + self._fast_reply_count // 2, self._max_range_length)
+        # Requests that share a link would all end together, and leave it idle for a round trip.
+        seconds_per_request = latency_seconds / self.request_count
+        self.spacing_seconds = seconds_per_request / 2 if range_length == self._max_range_length else 0.0
 
 
 @dataclass(slots=True)

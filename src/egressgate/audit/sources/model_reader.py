@@ -3,15 +3,15 @@
 import asyncio
 import io
 import re
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from egressgate.api import model_log
 from egressgate.api.rosters import SiteRequest
 from egressgate.api.witness import LogReport
 from egressgate.audit.checks.log_copy import SiteHistory
-from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history
+from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history, list_versions
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply
@@ -31,6 +31,7 @@ from egressgate.transport.progress import ProgressCounter
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS, draw_backoff_seconds
+from egressgate.transport.transfer_window import PullWindow
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
@@ -62,6 +63,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             failure_count += 1
             await asyncio.sleep(draw_backoff_seconds(failure_count, self._peers.random))
             await self.refresh_view(timeout_seconds)
+        await self.check_witnesses(timeout_seconds, time_seconds)
+
+    async def check_witnesses(self, timeout_seconds: float, time_seconds: int | None = None) -> None:
+        """The second half of `cross_check`, after `refresh_view`."""
         relayed_reports, self._relayed_reports = self._relayed_reports, {}
         known_reports = {
             witness: report
@@ -103,11 +108,31 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             assessment.warnings.append(self._roster_finding)
         return assessment
 
+    @asynccontextmanager
+    async def prefetch_model(
+        self, version: int | None, timeout_seconds: float
+    ) -> AsyncIterator[Callable[[Manifest], Awaitable[bytes]]]:
+        """Download `version`, or the newest, while the block checks the view. Yield a `read_model`."""
+        manifests = [usage.manifest for usage in list_versions(self.history)]
+        downloads = {
+            manifest.model_sha256: asyncio.create_task(self.read_model(manifest, timeout_seconds))
+            for manifest in manifests
+            if manifest.version == (len(manifests) if version is None else version)
+        }
+        try:
+            yield lambda each: downloads.get(each.model_sha256) or self.read_model(each, timeout_seconds)
+        finally:
+            for download in downloads.values():
+                download.cancel()
+            await asyncio.gather(*downloads.values(), return_exceptions=True)
+
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
         """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
         chain, version = _require_chain(self._site.chain), manifest.version
         notes = chain.notes
         request = model_log.ModelRequest(roster_notes=notes, version=version)
+        # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
+        self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
         file = (await await_reply(self._describe_model(request, timeout_seconds))).file
         verify_model_digest(manifest, file.sha256)
 
@@ -124,9 +149,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             content.seek(file.locate_chunks(chunks).start)
             progress.add_bytes(content.write(data))
 
-        # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
-        self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
-        await download_chunks(file, copy_range, timeout_seconds)
+        await download_chunks(file, copy_range, timeout_seconds, window=PullWindow(file.chunk_count))
         file.verify_digest(compute_digest(model := content.getvalue()))
         return model
 
