@@ -256,13 +256,14 @@ class ShardRequests(OutboundPaths):
         self, mirror: Mirror, uploads: Sequence[FileUpload], record_progress: Callable[[], None]
     ) -> None:
         """Run `uploads`, whose requests call `send_chunks`. They start where the entries went."""
-        await deliver_files(
-            uploads, self._list_mirror_urls(mirror), self._paths[mirror.shard], record_progress
-        )
+        urls, path = self._list_mirror_urls(mirror), self._paths[mirror.shard]
+        await deliver_files(uploads, urls, path, record_progress, self._is_url_suspect)
 
     def _list_mirror_urls(self, mirror: Mirror) -> list[str]:
-        urls = self._history.shuffle_targets(mirror.urls)
-        return sorted(urls, key=lambda url: Candidate(url) in self._history.suspects)
+        return sorted(self._history.shuffle_targets(mirror.urls), key=self._is_url_suspect)
+
+    def _is_url_suspect(self, url: str) -> bool:
+        return Candidate(url) in self._history.suspects
 
     async def send_chunks(
         self, mirror: Mirror, chunks: ChunkRange, route: RangeRoute

@@ -79,14 +79,16 @@ async def deliver_files(
     urls: Sequence[str],
     path: DeliveryPath,
     record_progress: Callable[[], None] = lambda: None,
+    is_url_suspect: Callable[[str], bool] = lambda _: False,
 ) -> None:
     """Like `upload_chunks` with `fails_fast`, for a gate's files in that order, to the replicas at `urls`.
 
     A failure ends its file and the later ones. It is raised once the earlier files are complete.
     """
     loop = asyncio.get_running_loop()
-    urls = sorted(urls, key=lambda url: loop.time() < path.avoidance_end_times.get(url, 0))
-    race = ReplicaRace(urls, path.round_trip_seconds, loop.time(), record_progress)
+    end_times = path.avoidance_end_times
+    urls = sorted(urls, key=lambda url: (is_url_suspect(url), loop.time() < end_times.get(url, 0)))
+    race = ReplicaRace(urls, path.round_trip_seconds, loop.time(), record_progress, is_url_suspect)
     max_range_length = min(upload.max_range_length for upload in uploads)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)
     await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)

@@ -70,12 +70,17 @@ class ReplicaRace:
         round_trip_seconds: float,
         now: float,
         record_progress: Callable[[], None] = lambda: None,
+        is_url_suspect: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        """`record_progress` is called whenever a request is seen to be alive."""
+        """`record_progress` is called whenever a request is seen to be alive.
+
+        `is_url_suspect` returns whether a replica's last call of any kind has failed or was overdue.
+        """
         self.transfer_time = -math.inf  # When the bytes of any request last moved.
         self._urls = list(urls)
         self._round_trip_seconds = round_trip_seconds
         self._record_progress = record_progress
+        self._is_url_suspect = is_url_suspect
         # A slow start takes this long, so no shorter time says anything against a replica.
         self._min_delay_seconds = MIN_CHUNK_OVERDUE_SECONDS / 2 + CHUNK_LATENCY_FACTOR * round_trip_seconds
         self._trial_time = now + self._min_delay_seconds
@@ -219,6 +224,8 @@ class ReplicaRace:
             2 * self._min_delay_seconds + route.size_bytes / MIN_CHUNK_BYTES_PER_SECOND,
             MAX_CHUNK_OVERDUE_SECONDS,
         )
+        if self._is_url_suspect(route.url) and not all(map(self._is_url_suspect, self._urls)):
+            max_seconds = self._min_delay_seconds  # Another call has already compared the replicas.
         is_late = now > self._requests[route].start_time + self._get_proof_factor(route) * max_seconds
         return is_late or self._is_stalled(route, now)
 

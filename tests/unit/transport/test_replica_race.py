@@ -32,6 +32,7 @@ class Shard:
         self.queue_seconds = 0.0  # Before a body is read. Heartbeats cover it.
         self.max_range_length = MAX_DELIVERY_CHUNK_COUNT
         self.check_request = lambda file_index, chunks: None
+        self.is_url_suspect = lambda url: False
         self.path = DeliveryPath(round_trip_seconds)
         self.requests = []  # The URL, the file's index and the chunks of each.
         self.missing = []  # By file.
@@ -47,7 +48,7 @@ class Shard:
 
         async def run():
             uploads = [create_upload(*each) for each in enumerate(chunk_counts)]
-            await deliver_files(uploads, URLS, self.path)
+            await deliver_files(uploads, URLS, self.path, is_url_suspect=self.is_url_suspect)
             return get_loop_seconds()
 
         self.requests, self.sent_bytes, self.max_request_seconds = [], 0, 0
@@ -306,6 +307,20 @@ def test_small_file_leaves_a_slow_replica_despite_its_heartbeats():
     shard = HoldingShard(3600, is_acknowledged=True)
     shard.size_bytes = ProxiedShard.BODY_SIZE_BYTES
     assert shard.upload_files(1) < 2
+
+
+@pytest.mark.parametrize(("suspect_urls", "is_trial_early"), [(URLS[:1], True), (URLS, False)])
+def test_upload_leaves_a_replica_early_if_other_calls_have_found_only_it_slow(suspect_urls, is_trial_early):
+    shard = HoldingShard(3600, is_acknowledged=True)
+    shard.is_url_suspect = lambda url: url in suspect_urls and get_loop_seconds() > 0.3
+    assert (shard.upload_files(ADAPTER_CHUNK_COUNT) < 1.5) == is_trial_early
+
+
+def test_upload_starts_at_a_replica_that_it_has_left_rather_than_at_a_failed_one():
+    (shard := Shard()).path.avoidance_end_times = {"a": math.inf}
+    shard.is_url_suspect = lambda url: url != "a"
+    shard.upload_files(1)
+    assert shard.requests[0][0] == "a"
 
 
 class StallingProxyShard(Shard):
