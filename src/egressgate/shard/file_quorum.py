@@ -138,6 +138,12 @@ class FileQuorum:
         """Refuse chunks that this replica has, unless a majority does. The gate then turns to another."""
         if self._store.files.find_missing_row(snapshot.key, (generation, leaf_index)) is not None:
             return  # Another file of the leaf is still to come.
+        member_ids = self._copier.list_worker_member_ids()
+        if any(
+            (generation, leaf_index) in self._forwards.list_positions(peer_id, snapshot.key)
+            for peer_id in member_ids
+        ):
+            return  # A peer has accepted each range, and the gate would repeat those that are on their way.
         origin = next(mirror.origin for mirror in snapshot.mirrors if mirror.generation == generation)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(COPY_WAIT_SECONDS / 2):

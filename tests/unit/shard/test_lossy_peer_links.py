@@ -8,6 +8,7 @@ import pytest
 from egressgate.shard.peer_messages import ForwardsRequest
 from egressgate.shard.peers import Peer
 from tests.simulation.runtime.loop import get_loop_seconds
+from tests.simulation.runtime.network import FakePeerNetwork
 from tests.unit.aggregator.vendor import simulate_vendor
 from tests.unit.shard.test_ingest_workers import CHUNK_COUNT, delay_calls_to, deliver_entry, send_range
 
@@ -41,3 +42,18 @@ async def test_range_is_not_acknowledged_before_its_slow_forward_has_arrived(ven
         start_seconds = get_loop_seconds()
         await send_range(vendor, site, index, range(2))
     assert get_loop_seconds() - start_seconds >= 3.0
+
+
+@simulate_vendor(site_count=1)
+async def test_replica_does_not_send_the_gate_to_peers_that_each_await_another_range(vendor):
+    async def call_late(peers, member_id, request, timeout_seconds):
+        await asyncio.sleep(4.0 if member_id == slow_member_id else 0)
+        return await call_bulk(peers, member_id, request, timeout_seconds)
+
+    call_bulk, (site, index) = FakePeerNetwork.call_bulk, await deliver_entry(vendor)
+    with mock.patch.object(FakePeerNetwork, "call_bulk", call_late):
+        slow_member_id = 1
+        await send_range(vendor, site, index, range(2))
+        slow_member_id = 2
+        await send_range(vendor, site, index, range(2, CHUNK_COUNT))
+        assert (await send_range(vendor, site, index, range(0))).indexes == []
