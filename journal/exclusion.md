@@ -24,9 +24,17 @@ The fence lost an acknowledged stop in 433 of 200,000 runs, and showed witnesses
 | What does the command do? | The stated incarnations count as a quorum, in memory and for 20 s, while the leader makes the ordinary joint change. Every quorum is a majority, so with intact disks this is plain Raft | Writing their markers: the election would not be recorded as weak, and the mirror not compared. Writing the new set alone, which a scripted schedule breaks with one restored disk |
 | May an exclusion overtake the restore check? | No. A leader first has every included member's answer | Otherwise the death of the one replica with a restore record would hide the restore |
 | Which elections are weak? | As before, those with an unverified majority of the whole group, and every forced one | All without a verified majority: each reboot of one of a pair would wait for the vendor's shard, although the other holds every commit |
-| Files that no included member has | After a failed copy, a replica asks its peers who is excluded, and goes on without those | Its own log, which lacks the exclusion while it catches up. Logging the loss still needs every member |
+| Files that no included member has | After a failed copy, a replica asks itself and its peers who is excluded, and goes on without those | Only its own log, which lacks the exclusion while it catches up. Only its peers' logs, of which one may be empty. Logging the loss still needs every member |
 
 Read barriers use the quorum of commits, so they need no rule of their own. Rosters and moves name replicas, never their inclusion.
+
+## A replica that returns
+
+It appended each entry only after its file, so a small release waited for all the nights that it had missed. A verified replica that lacks an entry was not in the majority that stored the file, so its acknowledgement replaces no copy.
+It now asks the leader which files have a receipt, and copies those in the background. In virtual time, with seven files of 4 MiB and each request at 10 Mbit/s, its readmission and a small release took 0.4 s instead of 4.2 s.
+
+A rebooted replica still copies first, because it may have lost a copy that counted. It could skip the files that a majority of the others hold. We did not build that: no release waits for an unverified replica, and a replaced disk would no longer be complete once it is ready.
+A follower whose disk is full also defers nothing. At first it did, and then reported itself ready without the file.
 
 ## Evidence
 
@@ -35,6 +43,7 @@ Read barriers use the quorum of commits, so they need no rule of their own. Rost
 ## Wrong guesses
 
 - **A link does not show that a member answers.** The branch check first also awaited each excluded member that had a link. The simulator's links never close, like those to a paused process, and 129 of 200 seeds stalled. It now asks such a member once, for 0.5 s.
+- **A verified leader starts its tasks before a forced change ends.** Its restore check asked the dead member, and the comparison with etcd showed 4.4 s for that case. The check now waits for the change, and the case takes 1.7 s.
 - **The command is not free.** After `node exclude B` of the pair A and B, B's disk still proves that pair. If A is then restored too, A and B can elect a leader without C. No rule can prevent it while C is unreachable, so B counts as a restored disk until it is readmitted.
   An election without a verified majority now waits 0.3 s for the excluded members, so that a reachable one with a newer log stands first. That also covers two restored disks.
 
