@@ -14,8 +14,9 @@ MAX_CHUNK_REQUEST_BYTES = 2**20
 # Of one request from a gate to its shard, which the gate sizes by the path. Its body also has a roster chain.
 MAX_DELIVERY_CHUNK_COUNT = 64
 MAX_DELIVERY_REQUEST_BYTES = MAX_DELIVERY_CHUNK_COUNT * CHUNK_SIZE_BYTES + 2**19
-# Of one request with which the model log copies a version's file to its own replicas or to its shard.
+# Of one request that copies a version's file inside the vendor. A small file gains little from such ranges.
 MAX_VERSION_RANGE_CHUNK_COUNT = 32
+MIN_LONG_UPLOAD_CHUNK_COUNT = 2 * MAX_VERSION_RANGE_CHUNK_COUNT
 # Of the items in one page of a list, so that the whole reply stays below that limit too.
 MAX_PAGE_BYTES = 512 * 2**10
 # Of the int64 totals of the largest plan, and of one request that uploads them inside the site.

@@ -38,7 +38,13 @@ from egressgate.errors import (
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.payload_file import PayloadFile, describe_payload
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_INLINE_PAYLOAD_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import (
+    CHUNK_SIZE_BYTES,
+    MAX_INLINE_PAYLOAD_BYTES,
+    MAX_RANGE_CHUNK_COUNT,
+    MAX_VERSION_RANGE_CHUNK_COUNT,
+    MIN_LONG_UPLOAD_CHUNK_COUNT,
+)
 from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.site_lineage import SiteLineage
@@ -57,6 +63,7 @@ from egressgate.transport.concurrency import transfer_files
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.progress import ProgressCounter, report_progress
 from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
+from egressgate.transport.transfer_window import TransferWindow
 
 MAX_USAGE_BYTES = 60 * 2**20
 MAX_PAGE_COUNT = 1024
@@ -200,6 +207,17 @@ class ModelLogClient:
         verify_model(version.manifest, model)
         return model
 
+    async def fetch_model_prefix(self, version: LoggedVersion) -> bytes:
+        """Return a prefix of the model that has its header."""
+        if not isinstance(stored := await self.fetch_stored_version(version), FileVersion):
+            return stored.model
+        prefix = b""
+        for index in range(stored.model_file.chunk_count):
+            prefix += await self._fetch_chunks(version, stored, stored.model_file, range(index, index + 1))
+            if len(prefix) >= 8 + int.from_bytes(prefix[:8], "little"):
+                break
+        return prefix
+
     async def fetch_optimizer_state(self, version: LoggedVersion) -> bytearray:
         if not isinstance(stored := await self.fetch_stored_version(version), FileVersion):
             return bytearray(stored.files.optimizer_state)
@@ -217,14 +235,8 @@ class ModelLogClient:
         progress = ProgressCounter(f"Reading version {version.entry.version}", files)
 
         async def download_file(file: PayloadFile) -> None:
-            file_index = None if stored is None else stored.payload_files.index(file)
-
             async def copy_range(chunks: range) -> None:
-                request = vendor.VersionChunksRequest(
-                    version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
-                )
-                data = (await self.call_leader(vendor.READ_VERSION_CHUNKS, request)).data
-                file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
+                data = await self._fetch_chunks(version, stored, file, chunks)
                 for start in itertools.compress(starts, [file == other for other in files]):
                     offset = start + file.locate_chunks(chunks).start
                     content[offset : offset + len(data)] = data
@@ -234,6 +246,17 @@ class ModelLogClient:
 
         await transfer_files(files, download_file)
         return content
+
+    async def _fetch_chunks(
+        self, version: LoggedVersion, stored: FileVersion | None, file: PayloadFile, chunks: range
+    ) -> bytes:
+        file_index = None if stored is None else stored.payload_files.index(file)
+        request = vendor.VersionChunksRequest(
+            version=version.entry.version, file_index=file_index, start=chunks.start, end=chunks.stop
+        )
+        data = (await self.call_leader(vendor.READ_VERSION_CHUNKS, request)).data
+        file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
+        return data
 
     async def reserve_slot(self, origin: str, min_slot: int) -> int:
         """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
@@ -311,7 +334,13 @@ class ModelLogClient:
 
         async def upload_file(file: PayloadFile) -> None:
             # It starts with a probe, because a revert's files are stored.
-            await upload_chunks(file, functools.partial(send_range, file), self._timeout_seconds, ())
+            upload = functools.partial(
+                upload_chunks, file, functools.partial(send_range, file), self._timeout_seconds, ()
+            )
+            if file.chunk_count >= MIN_LONG_UPLOAD_CHUNK_COUNT:
+                with contextlib.suppress(InputError):  # A leader of release 0.6.0 refuses a long range.
+                    return await upload(window=TransferWindow(max_range_length=MAX_VERSION_RANGE_CHUNK_COUNT))
+            return await upload()
 
         await transfer_files(contents, upload_file)
         # The leader answers once the other replicas and the mirror have their copies.

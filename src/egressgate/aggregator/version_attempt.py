@@ -29,7 +29,13 @@ from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.lineage.usage_claims import list_claims
 from egressgate.lineage.version_builder import Parent
-from egressgate.lineage.version_payload import SALT_SEED_SIZE_BYTES, FleetUsage, SiteUsage, VersionPayload
+from egressgate.lineage.version_payload import (
+    SALT_SEED_SIZE_BYTES,
+    FleetUsage,
+    ModelFiles,
+    SiteUsage,
+    VersionPayload,
+)
 from egressgate.transport.progress import progress_listener
 
 # Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
@@ -165,17 +171,17 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
 
 @contextlib.asynccontextmanager
 async def open_parent(session: Session, history: History, parent_version: int) -> AsyncIterator[Parent]:
-    """Download the parent's model, and then its state while the block runs."""
+    """Download the header of the parent's model, and then its files while the block runs."""
     client, parent = session.model_log_client, history.get_version(parent_version) if parent_version else None
-    model = await client.fetch_model(parent) if parent else EMPTY_MODEL_FILES.model
+    prefix = await client.fetch_model_prefix(parent) if parent else EMPTY_MODEL_FILES.model
 
-    async def fetch_state() -> bytearray:
+    async def fetch_files() -> ModelFiles:
         progress_listener.set(None)  # For this task, whose line would alternate with that of the block.
-        return await client.fetch_optimizer_state(parent) if parent else bytearray()
+        return await client.fetch_files(parent) if parent else EMPTY_MODEL_FILES
 
-    download = asyncio.create_task(fetch_state())
+    download = asyncio.create_task(fetch_files())
     try:
-        yield Parent(model, download)
+        yield Parent(prefix, download)
     finally:
         download.cancel()
         await asyncio.gather(download, return_exceptions=True)

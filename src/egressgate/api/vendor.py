@@ -26,7 +26,7 @@ from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_REQUEST_BYTES, MAX_VERSION_RANGE_CHUNK_COUNT
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
@@ -247,7 +247,8 @@ class VersionDescription(Message, frozen=True, kw_only=True):
 class VersionChunks(Message, frozen=True, kw_only=True):
     file: PayloadFile
     start: ChunkIndex
-    data: ChunkData  # If it is empty, the request only asks for the missing chunks.
+    # If it is empty, the request only asks for the missing chunks.
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_VERSION_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
 
 
 class CopyProgress(Message, frozen=True, kw_only=True):
@@ -286,7 +287,7 @@ DESCRIBE_VERSION = Endpoint("/v1/version-description", VersionRequest, VersionDe
 READ_COPY_PROGRESS = Endpoint("/v1/copy-progress", Empty, CopyProgress)
 READ_VERSION_CHUNKS = Endpoint("/v1/version-chunks", VersionChunksRequest, Chunks)
 UPLOAD_VERSION_CHUNKS = Endpoint(
-    "/v1/upload-version-chunks", VersionChunks, MissingChunks, MAX_CHUNK_REQUEST_BYTES
+    "/v1/upload-version-chunks", VersionChunks, MissingChunks, MAX_DELIVERY_REQUEST_BYTES
 )
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
 RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, 4 * MAX_CHAIN_BYTES)

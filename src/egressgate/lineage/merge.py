@@ -18,7 +18,12 @@ from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.matrices import GroupSums
 from egressgate.lineage.model_file import convert_weights
-from egressgate.lineage.model_metadata import WeightType, list_tensor_headers, read_model_metadata
+from egressgate.lineage.model_metadata import (
+    WeightType,
+    compute_file_size_bytes,
+    list_tensor_headers,
+    read_model_metadata,
+)
 from egressgate.lineage.optimizers import convert_to_direction, load_state
 from egressgate.lineage.precision import (
     WEIGHT_SIZES_BYTES,
@@ -77,11 +82,11 @@ def screen_updates(
 ) -> None:
     """Exclude the unusable vector sums, apart from the absurd ones that only `aggregate_wide_updates` finds.
 
-    `staleness` has an item for each ancestor of the new version.
+    Only the header of `parent_model` is read. `staleness` has an item for each ancestor of the new version.
     """
     definitions: Definitions = dict(selection.definitions)
     tensor_names = set(list_tensor_headers(parent_model))
-    free_bytes = (max_model_bytes or MAX_GROWN_MODEL_BYTES) - len(parent_model)
+    free_bytes = (max_model_bytes or MAX_GROWN_MODEL_BYTES) - compute_file_size_bytes(parent_model)
     if recipe.rules.reserves_offset_growth:
         free_bytes -= OFFSET_GROWTH_BYTES * len(tensor_names)
     counts = select_inputs(definitions, recipe) if recipe.rules.screens_with_distinct_counts else definitions

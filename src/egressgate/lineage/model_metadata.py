@@ -66,6 +66,12 @@ def list_tensor_headers(logged_file: bytes | bytearray) -> dict[str, TensorHeade
         raise FormatError(f"the model's header is invalid: {error}") from error
 
 
+def compute_file_size_bytes(prefix: bytes) -> int:
+    """Return the size of the logged file whose header `prefix` has."""
+    ends = (header.data_offsets[1] for header in list_tensor_headers(prefix).values())
+    return 8 + len(_read_header(prefix)) + max(ends, default=0)
+
+
 def has_bfloat16_weights(logged_model: bytes) -> bool:
     headers = list_tensor_headers(logged_model)
     return any(DIGEST_PATTERN.fullmatch(name) and header.dtype == "BF16" for name, header in headers.items())

@@ -46,8 +46,8 @@ class VersionHeader:
 
 @dataclass(frozen=True, slots=True)
 class Parent:
-    model: bytes
-    optimizer_state: Awaitable[bytearray]  # Only the last step needs it.
+    model_prefix: bytes  # It has the header.
+    files: Awaitable[ModelFiles]  # Only the last step needs them.
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,7 +115,7 @@ async def build_merge(
         selection.exclude_rows(definition, definition.find_positions(erased), "erased")
 
     # 2. The recipe's exclusions.
-    model, max_model_bytes = parent.model, None
+    model, max_model_bytes = parent.model_prefix, None
     chooses_weight_type = recipe.rules.chooses_weight_type and is_empty_model(model)
     # The default is float64 only for a model that is far below the limit.
     weight_type = "float32" if chooses_weight_type else find_widest_weight_type(model)
@@ -134,8 +134,7 @@ async def build_merge(
     )
     value_count = sum(item.query.size for item in definitions.values() if item.query.kind == "vector_sum")
     new_type = choose_weight_type(value_count) if chooses_weight_type else None
-    parent_files = ModelFiles(model, await parent.optimizer_state)
-    files = check_file_sizes(compute_model(definitions, parent_files, recipe, streamed_means, new_type))
+    files = check_file_sizes(compute_model(definitions, await parent.files, recipe, streamed_means, new_type))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
 

@@ -24,7 +24,7 @@ from egressgate.ledger.log_state import LogState
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
-from egressgate.limits import MAX_VERSION_RANGE_CHUNK_COUNT
+from egressgate.limits import MAX_VERSION_RANGE_CHUNK_COUNT, MIN_LONG_UPLOAD_CHUNK_COUNT
 from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.modellog.roster_entries import restore_roster_entries
@@ -38,7 +38,6 @@ from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS
 from egressgate.transport.transfer_window import TransferWindow
 
 GENERATION = 0
-_MIN_LONG_UPLOAD_CHUNK_COUNT = 2 * MAX_VERSION_RANGE_CHUNK_COUNT  # A smaller file gains little.
 
 
 class ModelMirror:
@@ -230,7 +229,7 @@ class ModelMirror:
             self.sent_range_count += bool(chunks)
             return missing
 
-        if file.chunk_count >= _MIN_LONG_UPLOAD_CHUNK_COUNT:
+        if file.chunk_count >= MIN_LONG_UPLOAD_CHUNK_COUNT:
             # A proxy, or a shard replica or a relay of release 0.6.0, may refuse a long range in any way.
             window = TransferWindow(max_range_length=MAX_VERSION_RANGE_CHUNK_COUNT)
             with contextlib.suppress(InputError, UnavailableError):
