@@ -23,6 +23,32 @@ Behind a load balancer that ends TCP, the balancer's congestion control applies 
 
 ## What remains
 
-- A distant site spends 3 to 6 s on handshakes, manifests and witnesses before its first chunk, while near ones fill the link. The witnesses' check could overlap the download.
+- A distant site spent 3 to 6 s on handshakes, manifests and witnesses before its first chunk, while near ones filled the link. The witnesses' check now overlaps the download.
 - Each request for chunks asks a shard majority for the site's roster. A cache would add state to a trust decision, so there is none.
 - `--query` writes float32 but downloads float64, because the manifest commits to those bytes.
+
+## 84 MB over a long link
+
+`fleet_pull --sites 1 --rank 78 --link MBIT MS` ran two or three times for each cell, on a loaded machine. The roofline is the link's time and five round trips.
+
+| Link | Roofline, s | Before, s | Now, s |
+| --- | --- | --- | --- |
+| 4 Mbit/s, 250 ms; one run | 177.7 | 194.5 | 195.0 |
+| 30 Mbit/s, 250 ms | 24.8 | 30.4-30.5 | 27.2-28.4 |
+| 100 Mbit/s, 250 ms | 8.3 | 14.0-15.1 | 10.7-12.0 |
+| 300 Mbit/s, 250 ms | 3.6 | 10.7 | 8.1-8.2 |
+| 100 Mbit/s, 40 ms | 7.3 | 8.0-8.1 | 7.7-7.8 |
+| 300 Mbit/s, 80 ms | 2.8 | 4.5-5.1 | 3.5-3.8 |
+| 12 sites of 100 Mbit/s and 150 ms, on a vendor's 300 Mbit/s; the last site | 28.3 | 36.6-38.3 | 37.6-38.3 |
+
+| Change, at 100 Mbit/s and 250 ms | Result |
+| --- | --- |
+| The gate's window, which starts on 10 connections | 12.4 s |
+| The download starts while the witnesses are checked | The first chunk is requested after 1.56 s, not 2.35 |
+| 16 requests of four chunks at the start | 12.1 s: the adaptive window went to 32 and then collapsed. At 4 Mbit/s, 214 s |
+| A fixed 24 connections, with the adaptive window after one slow reply | 11.2 s, but 31.9 s at 30 Mbit/s, where the window fell to two requests |
+| Each slow reply ends one of the 24, and requests are spaced | 11.3 s. 6.8 s at 300 Mbit/s, but the last of 12 sites took 39 to 41 s |
+| **The same with 16** | 11.0 s |
+
+At 250 ms, the target of 20% holds up to 30 Mbit/s. At 100, six round trips precede the first request for chunks, two open the connections, and about five are TCP's slow start: 3.2 s, where 20% allows 2.9.
+Faster links also need requests of more than four chunks, which the model log does not serve.
