@@ -147,6 +147,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [usage-pages](usage-pages.md): A usage record is proven from one page
 - [fleet-pull](fleet-pull.md): A fleet pulls one version at once
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
+- [full-size-merge](full-size-merge.md): A merge and its publication at 340 sites of 42 million values, and why every state is kept
 - [striped-merge](striped-merge.md): Merge algorithm 6 reads wide updates by column stripe
 
 ## Checks

@@ -33,8 +33,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
 | Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
-| Models | Earlier versions' states are never deleted: 1.1 GB for each version and replica, at 42 million values under Adam. `model publish` peaks at 2,780 MiB there. A merge may saturate weights that overflow their type |
-| Merges | One stale wide release can make a first merge without `model init` choose float32. After an erasure in mid-merge, the message says that the gate refills the file |
+| Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). Narrow payload files are read from the replicas, and not through ingest nodes |
 | Old programs | `/v1/mirrored-logs` has no caller but tests |
 | Revocations | `roster revoke-certificate` takes 1 s longer than in 0.5.0. That is its wait for the lifetime of a replica's last roster check, without which a cut-off replica could still admit the certificate |
 

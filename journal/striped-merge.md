@@ -42,7 +42,9 @@ AVX-512 gained nothing. Threads made the rounding to bfloat16 three times slower
 
 On the loaded machine, 340 sites of 3M values took 7.2 s to merge and 4.9 s to verify, and 12 sites of 41.9M took 20 and 6.0 s. 340 sites of 41.9M values were not run.
 
-## What stands in the way
+## What stood in the way
+
+[Later rounds](full-size-merge.md) continue from here.
 
 The target was twice the roofline. Verification has 2.6 times, and a merge 4.0.
 
