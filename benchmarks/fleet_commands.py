@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import datetime
 import sys
 import time
@@ -12,11 +13,11 @@ from typing import Any
 import msgspec
 
 from egressgate.releaser.client import ReleaseClient
-from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.reports import ReleaseReport
 from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
+from egressgate.transport.config import load_config
 
 RELEASE_TIMEOUT_SECONDS = 600.0
 RETRY_INTERVAL_SECONDS = 8  # The scheduler starts to read half of it before the send time.
@@ -74,7 +75,7 @@ async def run_scheduler(
         msgspec.structs.replace(config, ambiguous_rows="skip"),
         lambda: RecordingClient.from_config_file(config_file),
         lambda: time.time() + offset_seconds,
-        ReadOptions(unit_pattern=".*"),
+        dataclasses.replace(load_config(config_file, ReleaserConfig).get_read_options(), unit_pattern=".*"),
     )
     resources.callback(asyncio.create_task(scheduler.run()).cancel)
     return await asyncio.wait_for(result, RELEASE_TIMEOUT_SECONDS)

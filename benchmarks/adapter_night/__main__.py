@@ -84,11 +84,11 @@ def run_benchmark(arguments: argparse.Namespace, stack: contextlib.ExitStack) ->
     link_pids = links.create_links(site_links, directory, "site-router", "vendor-router", arguments.mtu)
     links.limit_vendor_rate("vendor-router", arguments.vendor_mbit, arguments.mtu)
     provision_nodes(directory, sites, ("vendor0", "vendor1", "vendor2"), arguments)
-    write_days(sites)
     machine = Machine("local", Cluster(directory), sites, sites, link_pids)
     stack.callback(unmount_disks, machine.cluster)
     stack.callback(machine.cluster.stop_nodes)
     start_nodes(machine.cluster)
+    write_days(sites)
     clients = start_clients(sites, arguments, stack)
     os.sync()  # Writing the inputs back to disk would otherwise compete with the replicas' syncs.
 

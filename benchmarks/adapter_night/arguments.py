@@ -3,16 +3,19 @@
 import argparse
 from pathlib import Path
 
-from benchmarks.adapter_night.inputs import AdapterSite, list_adapter_sites
+from benchmarks.adapter_night.inputs import MODELS, AdapterSite, list_adapter_sites
 from benchmarks.adapter_night.links import ETHERNET_MTU, VENDOR_RATE_MBIT
 
 
 def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--contracts", type=int, default=2000, help="of the largest site")
-    parser.add_argument("--rank", type=int, default=8, help="the adapter has 135,168 values for each rank")
+    parser.add_argument("--model", choices=MODELS, default="qwen")
+    parser.add_argument(
+        "--rank", type=int, default=8, help="each has 135,168 values, or 2,621,440 with llama"
+    )
     parser.add_argument("--dtype", choices=("float32", "float16", "bfloat16"), default="float32")
-    parser.add_argument("--format", choices=("parts", "parquet", "arrow"), default="parts")
+    parser.add_argument("--format", choices=("parts", "parquet", "arrow", "summed"), default="parts")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--vendor-mbit", type=int, default=VENDOR_RATE_MBIT, help="the vendor's link")
     parser.add_argument(
@@ -42,6 +45,7 @@ def list_fleet(directory: Path, input_directory: Path, arguments: argparse.Names
         input_directory,
         site_count=arguments.sites,
         max_contract_count=arguments.contracts,
+        model=arguments.model,
         rank=arguments.rank,
         dtype=arguments.dtype,
         seed=arguments.seed,

@@ -17,7 +17,7 @@ from benchmarks import workload
 from benchmarks.adapter_night import phases
 from benchmarks.adapter_night.checks import check_adapter, check_totals
 from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME, AdapterSite, load_reference, rename_day
-from benchmarks.adapter_night.links import Link, enter_host
+from benchmarks.adapter_night.links import Link, enter_host, enter_namespace
 from benchmarks.fleet_clients import Night, SiteResult, run_api_clients, serve_auditors
 from benchmarks.fleet_commands import Call, run_release_command, run_scheduler
 from egressgate.api.gate import ReleaseRequest
@@ -53,6 +53,7 @@ async def serve_site_auditor(connection: Connection, sites: Sequence[AdapterSite
 async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSite]) -> None:
     """Follows the protocol of `serve_releasers`. Each night renames the one day that the site has."""
     [site] = sites
+    router_namespace = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
     _enter_site(site)
     phases.install_probes(phases.RELEASER_PROBES, site.directory)
     totals = _capture_totals()
@@ -64,7 +65,11 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
             call = await _release_day(site, night, stack)
             connection.send(None)
             await asyncio.to_thread(connection.recv)
+        enter_namespace(
+            router_namespace
+        )  # The check's download of the shard's copy bypasses the site's link.
         connection.send([_check_call(site, None if night.form == "command" else totals, call)])
+        enter_host(site.link.host)
 
 
 def _capture_totals() -> dict[str, bytes]:
@@ -117,6 +122,7 @@ def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) 
             payload, shard_payload = read_payload_copies(site.directory / "auditor.toml", release.index)
             if payload != shard_payload:
                 raise ValueError(f"the shard's copy of {report.site}'s adapter differs from the gate's")
+            del shard_payload
     with _limit_check_memory(site):
         reference = load_reference(site)
         if totals is not None:

@@ -24,7 +24,11 @@ from benchmarks.adapter_night.arguments import add_fleet_arguments, list_fleet
 from benchmarks.adapter_night.inputs import AdapterSite, build_shapes
 from benchmarks.adapter_night.upload_job import UploadJob
 
-_FLOWER_MODULE, _TCP_MODULE = "benchmarks.flower_peer.upload", "benchmarks.adapter_night.tcp_upload"
+_MODULES = {
+    "flower": "benchmarks.flower_peer.upload",
+    "tcp": "benchmarks.adapter_night.tcp_upload",
+    "store": "benchmarks.adapter_night.store_upload",
+}
 SYSTEMS = ("tcp", "tcp-bbr", "flower", "flower-int8")
 
 
@@ -32,6 +36,7 @@ def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--peer-python", default=sys.executable, help="has the flwr of requirements-peers.txt"
     )
+    parser.add_argument("--peer-rank", type=int, help="default: --rank")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--idle-seconds", type=float, default=5, help="the pause before each round")
 
@@ -44,7 +49,7 @@ def write_certificate(directory: Path, server_host: str) -> None:
     subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
 
 
-def start_program(
+def build_job(
     system: str,
     directory: Path,
     server_host: str,
@@ -52,13 +57,13 @@ def start_program(
     sites: Sequence[AdapterSite],
     arguments: argparse.Namespace,
     send_times: Sequence[float] = (),
-) -> subprocess.Popen[bytes]:
-    """Start the clients of `sites`, or if there are none, the server of `fleet`."""
-    job = UploadJob(
+) -> UploadJob:
+    """Return the job of the clients of `sites`, or if there are none, of the server of `fleet`."""
+    return UploadJob(
         server_host=server_host,
         client_hosts=[site.link.host for site in sites],
         site_count=len(fleet),
-        shapes=list(build_shapes(fleet[0].rank).values()),
+        shapes=list(build_shapes(arguments.peer_rank or fleet[0].rank, fleet[0].model).values()),
         dtype="float32" if system == "flower" else "int8",
         certificate_file=str(directory / "upload.pem"),
         key_file=str(directory / "upload.key"),
@@ -67,14 +72,15 @@ def start_program(
         round_count=arguments.rounds,
         idle_seconds=arguments.idle_seconds,
     )
-    python, module = (
-        (sys.executable, _TCP_MODULE) if "tcp" in system else (arguments.peer_python, _FLOWER_MODULE)
-    )
+
+
+def start_program(system: str, directory: Path, job: UploadJob, peer_python: str) -> subprocess.Popen[bytes]:
+    python, module = peer_python if "flower" in system else sys.executable, _MODULES[system.partition("-")[0]]
     environment = os.environ | {
         "FLWR_HOME": str(directory / "flower"),
         "FLWR_LOG_LEVEL": "ERROR",
         "GRPC_DNS_RESOLVER": "native",
-        "no_grpc_proxy": server_host,
+        "no_grpc_proxy": job.server_host,
         "OPENBLAS_NUM_THREADS": "1",
     }
     return subprocess.Popen(
@@ -92,9 +98,9 @@ def read_rounds(process: subprocess.Popen[bytes]) -> Iterator[dict[str, Any]]:
 
 def print_measurements(system: str, measurements: dict[str, Any]) -> None:
     values = {
-        name: round(measure.compute_percentile(measurements["seconds"], fraction), 2)
+        name: round(measure.compute_percentile(list(measurements["seconds"].values()), fraction), 2)
         for name, fraction in (("p50", 0.5), ("p99_seconds", 0.99), ("max", 1))
-    } | {name: value for name, value in measurements.items() if name != "seconds"}
+    } | {name: value for name, value in measurements.items() if name not in ("seconds", "rates_mbit")}
     print(f"{system}:", *(f"{name}={value:g}" for name, value in values.items()), flush=True)
 
 
@@ -115,9 +121,10 @@ def main() -> None:
         links.limit_vendor_rate("vendor-router", arguments.vendor_mbit, arguments.mtu)
         write_certificate(directory, "vendor0")
         for system in arguments.systems:
+            jobs = (build_job(system, directory, "vendor0", fleet, sites, arguments) for sites in ([], fleet))
             with links.use_host("vendor0"):
-                server = start_program(system, directory, "vendor0", fleet, [], arguments)
-            clients = start_program(system, directory, "vendor0", fleet, fleet, arguments)
+                server = start_program(system, directory, next(jobs), arguments.peer_python)
+            clients = start_program(system, directory, next(jobs), arguments.peer_python)
             cpu_seconds = measure.read_cpu_seconds(pids)
             for process in (server, clients):
                 for measurements in read_rounds(process):

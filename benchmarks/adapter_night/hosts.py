@@ -1,80 +1,63 @@
-"""The adapter night on separate machines, whose clocks must agree. The steps, in order:
+"""The adapter night or the LLM night on separate machines, whose clocks must agree. The steps, in order:
 
 provision  once; then copy --dir to every machine
 start      on every machine: its inputs, links and nodes. Run again, it starts the nodes that have stopped
 night      on every machine, with the same options, as often as the budget allows
-compare    like `night`: Flower or plain TCP over the same links
+compare    like `night`: Flower, plain TCP, or uploads straight to the store, over the same links
+merge      on one of the vendor's machines: merges the nights since the last merge
+pull       on every machine, with the same --start-time: each site pulls the newest version
 collect    on every machine: checks its sites' history, and writes its results
 report     once, on the files that `collect` wrote
 
-`start` enables forwarding and adds namespaces and nftables rules, which stay, so use disposable machines.
-Each site machine limits its uploads to its sites' fair share of --vendor-mbit. To alternate between two
-versions, provision a second --dir with another --port-offset and the same --input-directory: both fleets then
-use the same inputs and links.
+The LLM night has --model llama --rank 16 --format summed --dtype bfloat16 --contracts 100 --vendor-mbit 10000
+--mtu 9000, with --ingest-hosts and --store-hosts. Those need nginx and minio.
+
+`start` enables forwarding and adds namespaces, host names and nftables rules, which stay, so use disposable
+machines. Each site machine limits its traffic to its sites' fair share of --vendor-mbit. To alternate between
+two versions, provision a second --dir with another --port-offset and the same --input-directory: both fleets
+then use the same links and inputs, unless those are summed.
 """
 
 import argparse
 import contextlib
 import json
-import math
 import os
 import subprocess
 import sys
-from collections import Counter, defaultdict
-from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.adapter_night import comparison, links
+from benchmarks.adapter_night import comparison, links, services, weekly
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
 from benchmarks.adapter_night.fair_sharing import compute_link_share
+from benchmarks.adapter_night.faults import FAULT_KINDS
+from benchmarks.adapter_night.fleet_report import MachineResults, TransferRound, print_report
 from benchmarks.adapter_night.history import check_site_histories
 from benchmarks.adapter_night.inputs import write_days
 from benchmarks.adapter_night.machine import Machine, find_interface
-from benchmarks.adapter_night.nights import (
-    CPU_SAMPLE_INTERVAL_SECONDS,
-    NightInterval,
-    run_night,
-    start_clients,
-)
-from benchmarks.adapter_night.nodes import provision_nodes, start_nodes
-from benchmarks.adapter_night.report import AdapterNightRecord, format_summary
-from benchmarks.adapter_night.roofline import Rates, Roofline, compute_roofline, measure_rates
-from benchmarks.adapter_night.timeline import print_night
-from benchmarks.fleet_night import QUERY_COUNT
+from benchmarks.adapter_night.nights import NightInterval, run_night, start_clients
+from benchmarks.adapter_night.nodes import provision_nodes, start_machine_programs
+from benchmarks.adapter_night.report import AdapterNightRecord
+from benchmarks.adapter_night.roofline import Rates, measure_rates
 from egressgate.cluster.control import Cluster
 
 _FLEET_FILE_NAME = "fleet.json"
 
 
 @dataclass(frozen=True)
-class SiteMachineSetup:
+class MachineSetup:
     rates: Rates
     link_pids: list[int]
 
 
-@dataclass(frozen=True)
-class ComparisonRound:
-    system: str
-    send_time: float
-    seconds: list[float]  # Of one server's sites.
-
-
-@dataclass(frozen=True)
-class MachineResults:
-    fleet_site_count: int
-    nights: list[AdapterNightRecord]
-    roofline: Roofline | None  # This machine's compute, and the fleet's network. None without sites.
-    violations: list[str]
-    rounds: list[ComparisonRound] = field(default_factory=list)
-
-
 def provision_hosts(arguments: argparse.Namespace) -> None:
+    if bool(arguments.ingest_hosts) != bool(arguments.store_hosts):
+        sys.exit("--ingest-hosts and --store-hosts need each other")
     fleet = list_fleet(arguments.dir, arguments.input_directory, arguments)
-    provision_nodes(arguments.dir, fleet, arguments.vendor_hosts, arguments)
-    comparison.write_certificate(arguments.dir, arguments.vendor_hosts[0])
+    provision_nodes(arguments.dir, fleet, arguments.vendor_hosts, arguments, arguments.ingest_hosts)
+    comparison.write_certificate(arguments.dir, (arguments.ingest_hosts or arguments.vendor_hosts)[0])
     (arguments.dir / _FLEET_FILE_NAME).write_text(json.dumps(vars(arguments), default=str))
 
 
@@ -83,21 +66,29 @@ def load_options(directory: Path) -> argparse.Namespace:
 
 
 def load_machine(directory: Path, host: str) -> Machine:
-    options = load_options(directory)
+    options, cluster = load_options(directory), Cluster(directory)
     fleet = list_fleet(directory, Path(options.input_directory), options)
-    if host in options.vendor_hosts:
-        return Machine(host, Cluster(directory, host), fleet, [], [], find_interface(options.site_hosts[0]))
-    cluster, sites = Cluster(directory), fleet[options.site_hosts.index(host) :: len(options.site_hosts)]
-    cluster.nodes = [node for site in sites for node in cluster.topology.select_by_host(site.link.host)]
-    return Machine(host, cluster, fleet, sites, [])
+    services.add_host_name(services.STORE_HOST, options.store_hosts)
+    services.add_host_name(services.PUBLIC_HOST, options.ingest_hosts)
+    machine = Machine(host, cluster, fleet, [], [], ingest_hosts=options.ingest_hosts)
+    if options.store_hosts:
+        drive_directory = Path(options.drive_directory or options.input_directory)
+        machine = replace(machine, store=services.Store(options.store_hosts, drive_directory, options.parity))
+    if host not in options.site_hosts:
+        cluster.nodes = [node for node in cluster.nodes if node.host == host]
+        return replace(machine, interface=find_interface(options.site_hosts[0]))
+    sites = fleet[options.site_hosts.index(host) :: len(options.site_hosts)]
+    site_hosts = {site.link.host for site in sites}
+    cluster.nodes = [node for node in cluster.nodes if node.host in site_hosts and node.role == "gate"]
+    return replace(machine, sites=sites)
 
 
 def get_setup_file(directory: Path, host: str) -> Path:
     return Path(load_options(directory).input_directory, f"{host}-setup.json")
 
 
-def load_setup(directory: Path, host: str) -> SiteMachineSetup:
-    return msgspec.json.decode(get_setup_file(directory, host).read_bytes(), type=SiteMachineSetup)
+def load_setup(directory: Path, host: str) -> MachineSetup:
+    return msgspec.json.decode(get_setup_file(directory, host).read_bytes(), type=MachineSetup)
 
 
 def enter_machine(directory: Path, host: str) -> Machine:
@@ -120,6 +111,7 @@ def create_network(machine: Machine, directory: Path) -> list[int]:
         options.vendor_mbit,
     )
     links.limit_vendor_rate(vendor_router, share_mbit, options.mtu)
+    links.limit_vendor_rate(None, share_mbit, options.mtu, "vendor")
     return links.create_links(site_links, directory, site_router, vendor_router, options.mtu)
 
 
@@ -128,11 +120,15 @@ def start_machine(arguments: argparse.Namespace) -> None:
     machine = load_machine(directory, host)
     if not (links.NAMESPACE_DIRECTORY / host).exists():
         subprocess.run(["ip", "netns", "attach", host, str(os.getpid())], check=True)
-    if machine.sites and not (setup_file := get_setup_file(directory, host)).exists():
-        setup = SiteMachineSetup(measure_rates(directory), create_network(machine, directory))
-        write_days(machine.sites)
+    has_rates = machine.sites or (machine.store and host in machine.store.hosts)
+    if has_rates and not (setup_file := get_setup_file(directory, host)).exists():
+        setup = MachineSetup(
+            measure_rates(directory), create_network(machine, directory) if machine.sites else []
+        )
+        setup_file.parent.mkdir(parents=True, exist_ok=True)
         setup_file.write_bytes(msgspec.json.encode(setup))
-    start_nodes(enter_machine(directory, host).cluster)
+    start_machine_programs(enter_machine(directory, host))
+    write_days([site for site in machine.sites if not site.outcome_file.exists()])
     os.sync()
 
 
@@ -154,99 +150,78 @@ def run_nights(arguments: argparse.Namespace) -> None:
             start_time += arguments.interval_seconds
 
 
+def write_round(directory: Path, record: TransferRound) -> None:
+    (directory / f"round-{record.send_time:.0f}.json").write_bytes(msgspec.json.encode(record))
+
+
 def run_comparison(arguments: argparse.Namespace) -> None:
-    """Flower has one server. Plain TCP has one on each vendor host, as egressgate does."""
+    """Flower has one server. Plain TCP has one on each machine that receives uploads, as egressgate does."""
     machine, system, directory = enter_machine(arguments.dir, arguments.host), arguments.system, arguments.dir
-    server_hosts = load_options(directory).vendor_hosts[: 3 if "tcp" in system else 1]
+    server_hosts = machine.ingest_hosts or load_options(directory).vendor_hosts
+    if "tcp" not in system:
+        server_hosts = [services.STORE_HOST if system == "store" else server_hosts[0]]
     send_times = [
         arguments.start_time + index * arguments.interval_seconds for index in range(arguments.rounds)
     ]
-    processes = []
+    programs = []
     for index, server_host in enumerate(server_hosts):
         fleet = machine.fleet[index :: len(server_hosts)]
         if (sites := [site for site in machine.sites if site in fleet]) or arguments.host == server_host:
-            processes.append(
-                comparison.start_program(system, directory, server_host, fleet, sites, arguments, send_times)
-            )
-    for process in processes:
+            job = comparison.build_job(system, directory, server_host, fleet, sites, arguments, send_times)
+            programs.append((job, comparison.start_program(system, directory, job, arguments.peer_python)))
+    for job, process in programs:
         for index, measurements in enumerate(comparison.read_rounds(process)):
             comparison.print_measurements(system, measurements)
-            record = ComparisonRound(system, send_times[index], measurements["seconds"])
-            (directory / f"round-{send_times[index]:.0f}.json").write_bytes(msgspec.json.encode(record))
+            seconds, rates_mbit = measurements["seconds"], measurements.get("rates_mbit", [])
+            write_round(
+                directory, TransferRound(system, send_times[index], job.count_bytes(), seconds, rates_mbit)
+            )
+
+
+def run_merge(arguments: argparse.Namespace) -> None:
+    machine = enter_machine(arguments.dir, arguments.host)
+    weekly.initialize_model(arguments.dir, machine.fleet[0])
+    print(json.dumps(weekly.measure_merge(machine, arguments.label)))
+
+
+def run_pulls(arguments: argparse.Namespace) -> None:
+    if sites := enter_machine(arguments.dir, arguments.host).sites:
+        pulls = weekly.pull_models(sites, arguments.start_time)
+        seconds = {host: pull.seconds for host, pull in pulls.items()}
+        comparison.print_measurements("pull", {"seconds": seconds})
+        _, sizes_bytes, digests = zip(*pulls.values(), strict=True)
+        record = TransferRound("pull", arguments.start_time, sizes_bytes[0], seconds, [], list(set(digests)))
+        write_round(arguments.dir, record)
 
 
 def collect_results(arguments: argparse.Namespace) -> None:
-    machine, roofline, violations = enter_machine(arguments.dir, arguments.host), None, []
-    contents = (path.read_bytes() for path in sorted(arguments.dir.glob("night-*.json")))
+    directory, host, violations = arguments.dir, arguments.host, []
+    machine = enter_machine(directory, host)
+    contents = (path.read_bytes() for path in sorted(directory.glob("night-*.json")))
     nights = [msgspec.json.decode(content, type=AdapterNightRecord) for content in contents if content]
     results = [result for night in nights for result in night.results]
-    if machine.sites:
+    if machine.sites and not arguments.no_history:
         with contextlib.ExitStack() as stack:
             clients = start_clients(machine.sites, arguments, stack)
             violations = list(map(str, check_site_histories(machine.sites, results, clients).violations))
-        rates, core_count = load_setup(arguments.dir, arguments.host).rates, len(os.sched_getaffinity(0))
-        vendor_mbit = load_options(arguments.dir).vendor_mbit
-        roofline = compute_roofline(machine.sites, machine.fleet, rates, core_count, vendor_mbit)
     for result in results:
         result.calls.clear()
-    round_files = sorted(arguments.dir.glob("round-*.json"))
-    rounds = [msgspec.json.decode(path.read_bytes(), type=ComparisonRound) for path in round_files]
-    arguments.output.write_bytes(
-        msgspec.json.encode(MachineResults(len(machine.fleet), nights, roofline, violations, rounds))
+    round_files = sorted(directory.glob("round-*.json"))
+    record = MachineResults(
+        options=vars(load_options(directory)),
+        host=host,
+        core_count=len(os.sched_getaffinity(0)),
+        rates=load_setup(directory, host).rates if get_setup_file(directory, host).exists() else None,
+        nights=nights,
+        violations=violations,
+        rounds=[msgspec.json.decode(path.read_bytes(), type=TransferRound) for path in round_files],
     )
-
-
-def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
-    """Combine the machines' records of one night. CPU time counts until the fleet's last receipt."""
-    results = [result for part in parts for result in part.results]
-    sample_index = math.ceil(max(result.seconds for result in results) / CPU_SAMPLE_INTERVAL_SECONDS)
-    cpu_seconds, faults = Counter[str](), Counter[str]()
-    for part in parts:
-        samples = part.machines[0].cpu_samples
-        cpu_seconds.update(samples[: sample_index + 1][-1])
-        faults.update(part.measurements["faults"])
-        if len(samples) < sample_index:  # --duration-seconds was too short.
-            faults["machines_that_ended_early"] += 1
-    measurements = {
-        "machine_count": len(parts),
-        "cpu_seconds": {label: round(seconds, 3) for label, seconds in sorted(cpu_seconds.items())},
-        "uplink_copies": round(sum(part.measurements["uplink_copies"] for part in parts), 3),
-        "election_count": sum(part.measurements["election_count"] for part in parts),
-        "faults": faults,
-    }
-    for name in ("final_mib", "peak_mib"):
-        measurements[name] = sum((Counter(part.measurements[name]) for part in parts), Counter())
-    polls = [poll for part in parts for poll in part.polls]
-    machines = [machine for part in parts for machine in part.machines]
-    return replace(parts[0], results=results, polls=polls, measurements=measurements, machines=machines)
+    arguments.output.write_bytes(msgspec.json.encode(record))
 
 
 def report_results(arguments: argparse.Namespace) -> None:
     machines = [msgspec.json.decode(path.read_bytes(), type=MachineResults) for path in arguments.files]
-    rooflines = [machine.roofline for machine in machines if machine.roofline]
-    roofline = replace(
-        max(rooflines, key=lambda roofline: roofline.compute_seconds("api")),
-        site_limits={site: limit for roofline in rooflines for site, limit in roofline.site_limits.items()},
-    )
-    print(json.dumps({"roofline": roofline.list_terms()}))
-    parts = [night for machine in machines for night in machine.nights]
-    records = [
-        merge_records([part for part in parts if part.start_time == start_time])
-        for start_time in sorted({part.start_time for part in parts if part.results})
-    ]
-    errors = [violation for machine in machines for violation in machine.violations]
-    violation_count, expected_count = len(errors), QUERY_COUNT * machines[0].fleet_site_count
-    for index, record in enumerate(records):
-        print_night(record, roofline)
-        if (count := sum(result.delivered_count for result in record.results)) != expected_count:
-            errors.append(f"night {index} has {count} delivered releases instead of {expected_count}")
-    print(f"{violation_count} violations\n{format_summary(records, roofline)}")
-    round_seconds = defaultdict[tuple[float, str], list[float]](list)
-    for part in (part for machine in machines for part in machine.rounds):
-        round_seconds[part.send_time, part.system] += part.seconds
-    for (_, system), seconds in sorted(round_seconds.items()):
-        comparison.print_measurements(system, {"seconds": seconds, "site_count": len(seconds)})
-    sys.exit("\n".join(errors) or 0)
+    sys.exit("\n".join(print_report(machines)) or 0)
 
 
 def main() -> None:
@@ -260,30 +235,41 @@ def main() -> None:
         "collect": collect_results,
         "report": report_results,
         "compare": run_comparison,
+        "merge": run_merge,
+        "pull": run_pulls,
     }
     steps = parser.add_subparsers(required=True, dest="step")
-    provision, start, night, collect, report, compare = map(steps.add_parser, functions)
-    for step in (provision, start, night, collect, compare):
+    provision, start, night, collect, report, compare, merge, pull = map(steps.add_parser, functions)
+    for step in (provision, start, night, collect, compare, merge, pull):
         step.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
-    for step in (start, night, collect, compare):
+    for step in (start, night, collect, compare, merge, pull):
         step.add_argument("--host", required=True, help="this machine, as `provision` named it")
     add_fleet_arguments(provision)
     provision.add_argument("--vendor-hosts", nargs=3, required=True, help="the faults affect the second")
     provision.add_argument("--site-hosts", nargs="+", required=True, help="sites are assigned round-robin")
     provision.add_argument("--input-directory", type=Path, required=True, help="on each of --site-hosts")
+    provision.add_argument("--ingest-hosts", nargs="+", default=[], help="each also runs a balancer")
+    provision.add_argument("--store-hosts", nargs="+", default=[], help="each is one drive of MinIO")
+    provision.add_argument(
+        "--drive-directory", type=Path, help="on each of those; default: --input-directory"
+    )
+    provision.add_argument("--parity", type=int, default=2, help="of the store's drives")
     add_night_arguments(night)
     night.add_argument(
-        "--kinds", nargs="+", choices=("api", "serve", "command", "faults", "zone", "slow"), default=["api"]
+        "--kinds", nargs="+", choices=("api", "serve", "command", *FAULT_KINDS), default=["api"]
     )
-    for step in (night, compare):
+    for step in (night, compare, pull):
         step.add_argument("--start-time", type=float, required=True, help="of the first, in POSIX seconds")
+    for step in (night, compare):
         step.add_argument("--interval-seconds", type=float, default=75, help="between the start times")
     night.add_argument("--duration-seconds", type=float, default=35, help="faults then end, and checks start")
     collect.add_argument("--output", type=Path, required=True)
+    collect.add_argument("--no-history", action="store_true", help="for an interim report")
+    merge.add_argument("--label", required=True)
     collect.set_defaults(releaser_processes=None, no_auditors=False)
     report.add_argument("files", type=Path, nargs="+")
     comparison.add_comparison_arguments(compare)
-    compare.add_argument("--system", choices=comparison.SYSTEMS, required=True)
+    compare.add_argument("--system", choices=(*comparison.SYSTEMS, "store"), required=True)
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The launcher and the clients' server fork after importing it.
     functions[arguments.step](arguments)

@@ -14,7 +14,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from benchmarks import workload
-from benchmarks.adapter_night.links import Link, choose_links
+from benchmarks.adapter_night.links import Link, choose_links, enter_host
+from benchmarks.adapter_night.summed_days import accumulate_rows, sign_summed_part
 from benchmarks.fleet_clients import Site
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter
@@ -23,9 +24,21 @@ from egressgate.releaser.writing.tensor_cells import TensorValues
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39
 _CLIP_NORM = 1.0
-# The attention projections of Qwen2.5-0.5B. Their LoRA has 192 tensors, and 135,168 values for each rank.
-_LAYER_COUNT, _HIDDEN_SIZE = 24, 896
-_OUTPUT_SIZES = {"q_proj": 896, "k_proj": 128, "v_proj": 128, "o_proj": 896}
+_ATTENTION_MODULES = ("self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj", "self_attn.o_proj")
+# Each model's number of layers, and the input and output size of each adapted module.
+MODELS = {
+    # The attention projections of Qwen2.5-0.5B: 192 tensors, and 135,168 values for each rank.
+    "qwen": (
+        24,
+        {name: (896, size) for name, size in zip(_ATTENTION_MODULES, (896, 128, 128, 896), strict=True)},
+    ),
+    # Every linear layer of Llama-3-8B: 448 tensors, and 2,621,440 values for each rank.
+    "llama": (
+        32,
+        {name: (4096, size) for name, size in zip(_ATTENTION_MODULES, (4096, 1024, 1024, 4096), strict=True)}
+        | {"mlp.gate_proj": (4096, 14336), "mlp.up_proj": (4096, 14336), "mlp.down_proj": (14336, 4096)},
+    ),
+}
 
 Reference = dict[str, NDArray[np.float64]]
 
@@ -35,6 +48,7 @@ class AdapterSite(Site):
     """`outcome_file` is a directory of days. Each contract has one gradient, and 20 other rows on average."""
 
     contract_count: int
+    model: str
     rank: int
     dtype: str
     input_format: str
@@ -46,7 +60,7 @@ class AdapterSite(Site):
             kind="vector_sum",
             table="gradients",
             column="gradient",
-            tensors=build_shapes(self.rank),
+            tensors=build_shapes(self.rank, self.model),
             clip_norm=_CLIP_NORM,
             weight=STATISTIC_COUNT,  # Half of the budget.
         )
@@ -57,12 +71,13 @@ def _build_statistics_plan() -> Plan:
     return Plan(privacy_unit="contract_id", queries=workload.build_plan().queries[:STATISTIC_COUNT])
 
 
-def build_shapes(rank: int) -> dict[str, tuple[int, ...]]:
+def build_shapes(rank: int, model: str = "qwen") -> dict[str, tuple[int, ...]]:
+    layer_count, module_sizes = MODELS[model]
     return {
-        f"base_model.model.model.layers.{layer}.self_attn.{module}.lora_{factor}.weight": shape
-        for layer in range(_LAYER_COUNT)
-        for module, output_size in _OUTPUT_SIZES.items()
-        for factor, shape in (("A", (rank, _HIDDEN_SIZE)), ("B", (output_size, rank)))
+        f"base_model.model.model.layers.{layer}.{module}.lora_{factor}.weight": shape
+        for layer in range(layer_count)
+        for module, (input_size, output_size) in module_sizes.items()
+        for factor, shape in (("A", (rank, input_size)), ("B", (output_size, rank)))
     }
 
 
@@ -72,6 +87,8 @@ def count_payload_bytes(plan: Plan) -> int:
 
 def count_gradient_bytes(sites: Sequence[AdapterSite]) -> int:
     value_count = sites[0].build_plan().get_query(ADAPTER_QUERY_NAME).size
+    if sites[0].input_format == "summed":
+        return 8 * value_count * len(sites)
     is_narrow = sites[0].dtype == "float16" or (sites[0].dtype, sites[0].input_format) == (
         "bfloat16",
         "parts",
@@ -89,6 +106,7 @@ def list_adapter_sites(
     dtype: str,
     seed: int,
     input_format: str = "parts",
+    model: str = "qwen",
 ) -> list[AdapterSite]:
     """Return the sites, the largest first. The k-th has `max_contract_count` / k contracts."""
     contract_counts = [max(1, round(max_contract_count / (index + 1))) for index in range(site_count)]
@@ -99,6 +117,7 @@ def list_adapter_sites(
             row_count=contract_counts[index] * workload.ROWS_PER_UNIT,
             seed=seed * 100_000 + index,
             contract_count=contract_counts[index],
+            model=model,
             rank=rank,
             dtype=dtype,
             input_format=input_format,
@@ -129,9 +148,12 @@ def write_day(site: AdapterSite, window: datetime.date) -> Reference:
         np.add(clipped_sum, values, out=clipped_sum)
         return {name: gradient[start:end].reshape(shape) for name, shape, start, end in query.tensor_ranges}
 
-    writer = OutcomeWriter(site.outcome_file, window, tables={query.table: {query.column: query.tensors}})
+    is_summed = site.input_format == "summed"
+    tables = None if is_summed else {query.table: {query.column: query.tensors}}
+    writer = OutcomeWriter(site.outcome_file, window, tables=tables)
     contract_ids = table["contract_id"].unique().to_pylist()
-    if site.input_format == "parts":
+    is_native = site.input_format in ("parts", "summed")
+    if is_native:
         writer.write_table(table)
     else:
         (table_directory := writer.directory / "_tables" / query.table).mkdir(parents=True)
@@ -139,8 +161,10 @@ def write_day(site: AdapterSite, window: datetime.date) -> Reference:
     for start in range(0, len(contract_ids), workload.PART_ROW_COUNT):
         part_ids = contract_ids[start : start + workload.PART_ROW_COUNT]
         rows = ({"contract_id": each, "gradient": generate_gradient()} for each in part_ids)
-        if site.input_format == "parts":
-            rows = map(_convert_to_bfloat16, rows) if site.dtype == "bfloat16" else rows
+        rows = map(_convert_to_bfloat16, rows) if is_native and site.dtype == "bfloat16" else rows
+        if is_summed:
+            accumulate_rows(site.directory, window, rows)
+        elif is_native:
             writer.write_rows(rows, table_name=query.table)
         else:
             workload.write_outcomes(
@@ -167,13 +191,20 @@ def _build_table(rows: Sequence[dict[str, Any]]) -> pa.Table:
 
 
 def write_days(sites: Sequence[AdapterSite]) -> None:
-    """Write each site's day, and store its reference, so that no releaser holds it during a night."""
+    """Write each site's day, and store its reference, so that no releaser holds it during a night.
+
+    An accumulator fetches its plan, so the gates of summed days must be running.
+    """
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")) as executor:
         list(executor.map(_write_day_and_reference, sites))
 
 
 def _write_day_and_reference(site: AdapterSite) -> None:
-    np.savez(site.outcome_file.with_suffix(".npz"), **write_day(site, datetime.date(2000, 1, 1)))
+    enter_host(site.link.host)
+    reference = write_day(site, datetime.date(2000, 1, 1))
+    if site.model == "llama":  # Its values are so small that float32 rounds them by less than a grid step.
+        reference[ADAPTER_QUERY_NAME] = reference[ADAPTER_QUERY_NAME].astype(np.float32)
+    np.savez(site.outcome_file.with_suffix(".npz"), **reference)
 
 
 def load_reference(site: AdapterSite) -> Reference:
@@ -183,4 +214,8 @@ def load_reference(site: AdapterSite) -> Reference:
 
 def rename_day(site: AdapterSite, window: datetime.date) -> None:
     [day_directory] = site.outcome_file.glob("????-??-??")
-    day_directory.rename(site.outcome_file / str(window))
+    new_directory = day_directory.rename(site.outcome_file / str(window))
+    if site.input_format == "summed":
+        sign_summed_part(
+            site.directory, new_directory, datetime.date.fromisoformat(day_directory.name), window
+        )

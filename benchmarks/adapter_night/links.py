@@ -73,9 +73,10 @@ def create_links(
     return pids
 
 
-def limit_vendor_rate(vendor_router: str, rate_mbit: float, mtu: int) -> None:
+def limit_vendor_rate(vendor_router: str | None, rate_mbit: float, mtu: int, device: str = "lan") -> None:
+    """Limit what leaves by `device`. The router None is the caller's namespace."""
     bucket = f"rate {rate_mbit:.3f}mbit burst {_compute_burst_bytes(rate_mbit, mtu)} latency 50ms"
-    _run_batch("tc", vendor_router, f"qdisc add dev lan root tbf {bucket}")
+    _run_batch("tc", vendor_router, f"qdisc add dev {device} root tbf {bucket}")
 
 
 def create_routers(site_router: str, vendor_router: str, mtu: int) -> None:
@@ -188,10 +189,10 @@ def _run_batch(program: str, host: str | None, *commands: str) -> None:
 def enter_host(host: str) -> None:
     """Move the calling thread, and the threads and processes that it then starts, to `host`'s namespace."""
     with (NAMESPACE_DIRECTORY / host).open("rb") as file:
-        _enter_namespace(file.fileno())
+        enter_namespace(file.fileno())
 
 
-def _enter_namespace(descriptor: int) -> None:
+def enter_namespace(descriptor: int) -> None:
     if ctypes.CDLL(None, use_errno=True).setns(descriptor, 0):
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
@@ -203,7 +204,7 @@ def use_host(host: str) -> Iterator[None]:
         try:
             yield
         finally:
-            _enter_namespace(previous_namespace.fileno())
+            enter_namespace(previous_namespace.fileno())
 
 
 def read_sent_bytes(links: Sequence[Link]) -> list[int]:

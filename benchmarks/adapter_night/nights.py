@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import datetime
+import operator
 import os
 import time
 from collections.abc import Sequence
@@ -14,7 +15,7 @@ from benchmarks.adapter_night.faults import PeakFaults, reset_vendor_connections
 from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.memory import reset_peak_memory, sum_memory_by_label
-from benchmarks.adapter_night.nodes import start_nodes
+from benchmarks.adapter_night.nodes import start_machine_programs
 from benchmarks.adapter_night.report import AdapterNightRecord, MachineUsage
 from benchmarks.fleet_night import FleetClients
 
@@ -49,7 +50,7 @@ def run_night(
     with contextlib.ExitStack() as stack:
         faults = PeakFaults(machine, kind, machine.fleet[0].seed + night_index, stack)
         nodes = machine.cluster.get_status()
-        labels = measure.label_processes(nodes) | clients.label_processes()
+        labels = machine.label_processes(nodes) | clients.label_processes()
         labels |= dict.fromkeys(machine.link_pids, "links")
         reset_peak_memory(labels)
         survivors = [node for node in nodes if node.name not in faults.victim_names]
@@ -78,11 +79,13 @@ def run_night(
                 cpu_samples.append(measure.sum_cpu_by_label(labels, cpu_seconds))
                 usage_samples.append(machine.read_usage())
         clients.wait_for_releases()
-        sent_bytes = sum(machine.read_uploaded_bytes()) - sum(initial_bytes) if machine.sites else 0
-        fleet_bytes = len(machine.fleet) * count_payload_bytes(machine.fleet[0].build_plan())
+        sent_bytes = map(operator.sub, machine.read_uploaded_bytes(), initial_bytes) if machine.sites else [0]
+        payload_bytes = count_payload_bytes(machine.fleet[0].build_plan())
+        copies = [size_bytes / payload_bytes for size_bytes in sent_bytes]
         measurements = {
             "cpu_seconds": measure.sum_cpu_by_label(labels, cpu_seconds),
-            "uplink_copies": round(sent_bytes / fleet_bytes, 4 if interval else 3),
+            "uplink_copies": round(sum(copies) / len(machine.fleet), 4 if interval else 3),
+            "max_site_copies": round(max(copies), 2),
             "election_count": int(measure.sum_metric(survivors, "raft_elections_total") - election_count),
             "load_average": round(os.getloadavg()[0]),
             "faults": faults.count_faults(),
@@ -91,7 +94,7 @@ def run_night(
         if faults.power_loss_time:
             measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)
     if faults.victim_names:
-        start_nodes(machine.cluster)
+        start_machine_programs(machine)
     usage = MachineUsage(
         machine.name, [site.directory.name for site in machine.sites], usage_samples, cpu_samples
     )

@@ -10,9 +10,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from benchmarks.adapter_night import services
 from benchmarks.adapter_night.inputs import AdapterSite
 from benchmarks.adapter_night.links import enter_host
+from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.phases import GATE_PROBES, enable_probes, install_probes
+from egressgate.admin.accumulator_setup import add_accumulator
 from egressgate.cluster import launcher
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.processes import LAUNCHED_MESSAGE, ProcessTable
@@ -31,9 +34,16 @@ from egressgate.provision.layout import (
 
 
 def provision_nodes(
-    directory: Path, sites: Sequence[AdapterSite], vendor_hosts: Sequence[str], arguments: argparse.Namespace
+    directory: Path,
+    sites: Sequence[AdapterSite],
+    vendor_hosts: Sequence[str],
+    arguments: argparse.Namespace,
+    ingest_hosts: Sequence[str] = (),
 ) -> None:
-    """A site's three replicas share its host. Each of the three `vendor_hosts` is a zone."""
+    """A site's three replicas share its host. Each of the three `vendor_hosts` is a zone.
+
+    With `ingest_hosts`, the vendor has a public URL, and keeps its payloads in the store.
+    """
     first_port = 10000 + arguments.port_offset
     settings = NodeSettings(
         listen_host="0.0.0.0", metrics_host="0.0.0.0", runtime_root=f"/dev/shm/egressgate-fleet/{first_port}"
@@ -51,20 +61,44 @@ def provision_nodes(
         shards=repeat_groups([list_vendor_addresses(3, first_port + 2000)], arguments.shards),
         settings=settings,
     )
+    if ingest_hosts:
+        vendor = replace(
+            vendor,
+            public_url=f"https://{services.PUBLIC_HOST}:{services.PUBLIC_PORT + arguments.port_offset}",
+            ingest=tuple(Address(host, first_port + 3000) for host in ingest_hosts),
+        )
     definitions = []
     for site in sites:
         replicas = tuple(Address(site.link.host, first_port + index * PORTS_PER_NODE) for index in range(3))
         layout = SiteLayout(name=site.directory.name, replicas=replicas, settings=settings)
         definitions.append(SiteDefinition(layout, build_budget(epsilon=arguments.epsilon), site.build_plan()))
-    topology = provision_cluster(directory, vendor, definitions)
+    # An earlier release, whose fleet may alternate with this one's, lacks the parameter.
+    options = {"payload_uri": services.format_store_url(str(first_port))} if ingest_hosts else {}
+    topology = provision_cluster(directory, vendor, definitions, **options)
     nodes = tuple(
         replace(node, metrics_address=node.metrics_address.replace(settings.metrics_host, node.host))
         for node in topology.nodes
     )
     write_json_file(directory / TOPOLOGY_FILE_NAME, replace(topology, nodes=nodes))
     (directory / "logs").mkdir()
+    for site in (site for site in sites if site.input_format == "summed"):
+        address = Address(site.link.host, first_port + 3 * PORTS_PER_NODE)
+        add_accumulator(site.directory / "owner.toml", address, str(site.outcome_file))
     for site in () if arguments.no_phases else sites:
         enable_probes(site.directory)
+
+
+def start_machine_programs(machine: Machine) -> None:
+    """Start whatever is stopped. The vendor's nodes start after its store."""
+    directory = machine.cluster.directory
+    if machine.store and machine.name in machine.store.hosts:
+        services.start_store(directory, machine.store)
+    elif machine.store and not machine.sites:
+        services.create_bucket()
+    if machine.name in machine.ingest_hosts:
+        services.start_balancer(directory, f"ingest-{machine.ingest_hosts.index(machine.name)}")
+    if machine.cluster.nodes:
+        start_nodes(machine.cluster)
 
 
 def start_nodes(cluster: Cluster) -> None:

@@ -5,22 +5,27 @@ import fcntl
 import os
 import shutil
 import signal
+import socket
 import struct
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from benchmarks.adapter_night.links import use_host
+from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.nodes import start_nodes
+from benchmarks.adapter_night.services import PUBLIC_PORT, STORE_PORT
 from benchmarks.adapter_night.slow_machine import signal_processes
 from benchmarks.fault_matrix.injection import install_rules, reset_connections
 from benchmarks.fleet_measurements import label_processes
 from egressgate.cluster.control import Cluster, NodeStatus
+from egressgate.cluster.processes import ProcessTable
 from egressgate.cluster.topology import Node
 
 _EXT4_IOC_SHUTDOWN, _EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2  # From linux/ext4.h.
 _LOOP_DEVICE_MAJOR = 7
+_MAX_PORT_OFFSET = 500
 _IMAGE_SIZE = "32G"  # The file is sparse.
 
 
@@ -70,6 +75,24 @@ def cut_power(cluster: Cluster, nodes: Sequence[NodeStatus], stack: contextlib.E
     for node in nodes:
         if node.data_dir.is_mount():
             _discard_unsynced_writes(node.data_dir)
+
+
+def silence_machine(machine: Machine, pids: Collection[int], stack: contextlib.ExitStack) -> None:
+    """Stop `pids`, and drop the machine's TCP traffic with the fleet. Closing `stack` kills them."""
+    hosts = {node.host for node in machine.cluster.topology.nodes if node.site is None} | {
+        *machine.store.hosts
+    }
+    addresses = ", ".join(map(socket.gethostbyname, hosts))
+    # A site's packets have the address of its machine, and reach only these ports.
+    ports = f"{STORE_PORT}, {PUBLIC_PORT}-{PUBLIC_PORT + _MAX_PORT_OFFSET}"
+    rules = {
+        hook: [f"ip {address} {{ {addresses} }} ip protocol tcp drop", f"tcp {port} {{ {ports} }} drop"]
+        for hook, address, port in (("input", "saddr", "dport"), ("output", "daddr", "sport"))
+    }
+    install_rules("adapter_night_silence", rules, stack)
+    processes = ProcessTable(machine.cluster.directory)
+    stack.callback(processes.stop_processes, processes.list_names(), signal.SIGKILL)
+    signal_processes(pids, signal.SIGSTOP)
 
 
 def _mount_disk(directory: Path) -> None:

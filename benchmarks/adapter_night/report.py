@@ -35,7 +35,7 @@ class MachineUsage:
 
 @dataclass(frozen=True)
 class AdapterNightRecord:
-    kind: str  # A form, "faults", "zone" or "slow".
+    kind: str  # A form, or one of `FAULT_KINDS`.
     start_time: float
     results: list[AdapterResult]
     polls: list[Poll]
@@ -43,8 +43,10 @@ class AdapterNightRecord:
     machines: list[MachineUsage]
 
 
-def compute_slowdown(result: AdapterResult, roofline: Roofline, kind: str) -> float:
-    return result.seconds / roofline.site_limits[result.site].get_seconds(kind)
+def compute_slowdown(
+    result: AdapterResult, roofline: Roofline, kind: str, *, shares_cores: bool = False
+) -> float:
+    return result.seconds / roofline.site_limits[result.site].get_seconds(kind, shares_cores=shares_cores)
 
 
 def summarize_record(record: AdapterNightRecord, roofline: Roofline) -> dict[str, Any]:
@@ -52,6 +54,9 @@ def summarize_record(record: AdapterNightRecord, roofline: Roofline) -> dict[str
     roofline_seconds, overlapped_seconds = roofline.compute_seconds(record.kind)
     sigma_ratios = sorted(round(each.sigma_ratio, 4) for each in record.results if each.sigma_ratio)
     slowdowns = [compute_slowdown(result, roofline, record.kind) for result in record.results]
+    shared_slowdowns = [
+        compute_slowdown(result, roofline, record.kind, shares_cores=True) for result in record.results
+    ]
     return {
         "kind": record.kind,
         **summary,
@@ -59,6 +64,7 @@ def summarize_record(record: AdapterNightRecord, roofline: Roofline) -> dict[str
             f"{name}_slowdown": round(compute_percentile(slowdowns, fraction), 2)
             for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
         },
+        "p99_slowdown_on_shared_cores": round(compute_percentile(shared_slowdowns, 0.99), 2),
         "roofline_seconds": round(roofline_seconds, 2),
         "overlapped_roofline_seconds": round(overlapped_seconds, 2),
         "p99_over_roofline": round(summary["p99_seconds"] / roofline_seconds, 2),

@@ -21,15 +21,16 @@ from benchmarks.adapter_night.inputs import (
     count_gradient_bytes,
     count_payload_bytes,
 )
-from benchmarks.adapter_night.links import BYTES_PER_MBIT
+from benchmarks.adapter_night.links import BYTES_PER_MBIT, Link
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import create_client_context, create_server_context
 
 _REPEAT_COUNT = 3  # The fastest counts, so that other load does not raise the roofline.
-_PACKET_OVERHEAD = 1514 / 1448  # Ethernet, IP and TCP headers.
+PACKET_OVERHEAD = 1514 / 1448  # Ethernet, IP and TCP headers.
 _ROUND_TRIP_COUNT = 3  # The cosignatures, the entries, and the chunks with the receipt.
 _MIN_SITE_LIMIT_SECONDS = 4  # Or a small, near site's ratio would measure only fixed costs.
+_GATE_COPY_COUNT = 3
 _STORED_COPY_COUNT = 6  # Three gate replicas and three shard replicas. All but the first arrive over TLS.
 
 
@@ -48,10 +49,12 @@ class Rates:
 @dataclass(frozen=True)
 class SiteLimit:
     compute_seconds: float  # With all cores of the site's machine.
+    shared_compute_seconds: float  # While the machine's other sites compute too.
     network_seconds: float  # Three round trips, and the transfer at max-min fair rates.
 
-    def get_seconds(self, form: str) -> float:
-        return max(_MIN_SITE_LIMIT_SECONDS, self.network_seconds + (form != "serve") * self.compute_seconds)
+    def get_seconds(self, form: str, *, shares_cores: bool = False) -> float:
+        compute_seconds = self.shared_compute_seconds if shares_cores else self.compute_seconds
+        return max(_MIN_SITE_LIMIT_SECONDS, self.network_seconds + (form != "serve") * compute_seconds)
 
 
 @dataclass(frozen=True)
@@ -75,6 +78,17 @@ class Roofline:
         return {name: value for name, value in vars(self).items() if name != "site_limits"}
 
 
+def compute_network_seconds(links: Sequence[Link], size_bytes: int, vendor_mbit: float) -> dict[str, float]:
+    """Return each site's round trips and its transfer at max-min fair rates, by the site's host."""
+    size_mbit = size_bytes * PACKET_OVERHEAD / BYTES_PER_MBIT
+    fair_seconds = compute_transfer_seconds([link.rate_mbit for link in links], size_mbit, vendor_mbit)
+    return {link.host: _add_round_trips(fair_seconds[link.rate_mbit], link.round_trip_ms) for link in links}
+
+
+def _add_round_trips(transfer_seconds: float, round_trip_ms: int) -> float:
+    return transfer_seconds + _ROUND_TRIP_COUNT * round_trip_ms / 1000
+
+
 def compute_roofline(
     sites: Sequence[AdapterSite],
     fleet: Sequence[AdapterSite],
@@ -86,40 +100,47 @@ def compute_roofline(
     plan, links = fleet[0].build_plan(), [site.link for site in fleet]
     value_count, payload_bytes = plan.get_query(ADAPTER_QUERY_NAME).size, count_payload_bytes(plan)
     statistic_value_count = sum(query.size for query in plan.queries) - value_count
-    totals_bytes, stored_bytes = 8 * value_count, _STORED_COPY_COUNT * payload_bytes
+    is_summed = fleet[0].input_format == "summed"
+    totals_bytes = 8 * value_count
+    stored_bytes = (_GATE_COPY_COUNT if is_summed else _STORED_COPY_COUNT) * payload_bytes
     contract_bytes = count_gradient_bytes(fleet[:1]) / fleet[0].contract_count
-    size_mbit = payload_bytes * _PACKET_OVERHEAD / BYTES_PER_MBIT
+    size_mbit = payload_bytes * PACKET_OVERHEAD / BYTES_PER_MBIT
 
     def compute_cpu_seconds(site_count: int, contract_count: int) -> dict[str, float]:
+        sampling_seconds = value_count / rates.native_samples + statistic_value_count / rates.opendp_samples
+        if is_summed:  # The site's own work: it verifies the part, and sends to two followers and the vendor.
+            return {
+                "input_hashing": site_count * totals_bytes / rates.hashed_bytes,
+                "sampling": site_count * sampling_seconds,
+                "transfer_hashing": site_count * stored_bytes / rates.hashed_bytes,
+                "tls": site_count * (totals_bytes + stored_bytes - payload_bytes / 2) / rates.tls_bytes,
+            }
         return {
             "input_hashing": contract_count * contract_bytes / rates.hashed_bytes,
             "clipping": contract_count * value_count / rates.clipped_values,
-            "sampling": site_count
-            * (value_count / rates.native_samples + statistic_value_count / rates.opendp_samples),
+            "sampling": site_count * sampling_seconds,
             "transfer_hashing": site_count * (2 * totals_bytes + stored_bytes) / rates.hashed_bytes,
             "tls": site_count * (totals_bytes + stored_bytes - payload_bytes) / rates.tls_bytes,
         }
 
-    def add_round_trips(transfer_seconds: float, round_trip_ms: int) -> float:
-        return transfer_seconds + _ROUND_TRIP_COUNT * round_trip_ms / 1000
-
-    fair_seconds = compute_transfer_seconds([link.rate_mbit for link in links], size_mbit, vendor_mbit)
+    network_seconds = compute_network_seconds(links, payload_bytes, vendor_mbit)
+    cpu_seconds = compute_cpu_seconds(len(sites), sum(site.contract_count for site in sites))
+    site_seconds = [sum(compute_cpu_seconds(1, site.contract_count).values()) / core_count for site in sites]
     return Roofline(
-        cpu_seconds=compute_cpu_seconds(len(sites), sum(site.contract_count for site in sites)),
+        cpu_seconds=cpu_seconds,
         core_count=core_count,
         disk_seconds=len(sites) * stored_bytes / rates.synced_bytes,
-        vendor_link_seconds=add_round_trips(
+        vendor_link_seconds=_add_round_trips(
             len(fleet) * size_mbit / vendor_mbit, min(link.round_trip_ms for link in links)
         ),
         worst_link_seconds=max(
-            add_round_trips(size_mbit / link.rate_mbit, link.round_trip_ms) for link in links
+            _add_round_trips(size_mbit / link.rate_mbit, link.round_trip_ms) for link in links
         ),
         site_limits={
             site.directory.name: SiteLimit(
-                sum(compute_cpu_seconds(1, site.contract_count).values()) / core_count,
-                add_round_trips(fair_seconds[site.link.rate_mbit], site.link.round_trip_ms),
+                seconds, sum(min(seconds, other) for other in site_seconds), network_seconds[site.link.host]
             )
-            for site in sites
+            for site, seconds in zip(sites, site_seconds, strict=True)
         },
     )
 

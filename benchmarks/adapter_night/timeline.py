@@ -6,7 +6,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from benchmarks.adapter_night.links import BYTES_PER_MBIT
+from benchmarks.adapter_night.links import BYTES_PER_MBIT, RATES_MBIT
 from benchmarks.adapter_night.phases import PHASE_ACTIVITIES, PHASES
 from benchmarks.adapter_night.report import (
     AdapterNightRecord,
@@ -23,11 +23,19 @@ _USAGE_TITLES = {"busy": "CPU busy", "steal": "Taken by the host", "iowait": "I/
 
 
 def print_night(record: AdapterNightRecord, roofline: Roofline) -> None:
-    p90_seconds = compute_percentile([result.seconds for result in record.results], 0.9)
+    p50_seconds, p90_seconds = (
+        compute_percentile([result.seconds for result in record.results], fraction) for fraction in (0.5, 0.9)
+    )
+    # In an LLM night, only the slowest links are still sending when 90% have finished.
+    machine_tables = [
+        _format_machines(record.machines, record.start_time + seconds, title)
+        for seconds, title in ((p50_seconds, "half"), (p90_seconds, "90%"))
+    ]
     print(
         json.dumps(summarize_record(record, roofline)),
         _format_phases(record, roofline, record.start_time + p90_seconds),
-        _format_machines(record.machines, record.start_time + p90_seconds),
+        *machine_tables,
+        _format_link_rates(record, roofline),
         _format_last_sites(record, roofline),
         _format_upload_rates(record),
         sep="\n\n",
@@ -62,13 +70,13 @@ def _format_percentiles(values: Sequence[float]) -> list[str]:
     return [f"{compute_percentile(values, fraction):.2f}" for fraction in _FRACTIONS]
 
 
-def _format_machines(machines: Sequence[MachineUsage], p90_time: float) -> str:
+def _format_machines(machines: Sequence[MachineUsage], end_time: float, end_title: str) -> str:
     """The site machines share one row of ranges."""
     groups = {machine.name: [machine] for machine in machines if not machine.site_names}
     groups["with sites"] = [machine for machine in machines if machine.site_names]
     rows = []
     for name, members in groups.items():
-        rates, core_counts = zip(*(_compute_rates(machine, p90_time) for machine in members), strict=True)
+        rates, core_counts = zip(*(_compute_rates(machine, end_time) for machine in members), strict=True)
         shares = (_format_range((rate[f"{key}_seconds"] for rate in rates), ".0%") for key in _USAGE_TITLES)
         upload_mbit = _format_range((rate["uploaded_bytes"] / BYTES_PER_MBIT for rate in rates), ".0f")
         cores = (
@@ -78,7 +86,7 @@ def _format_machines(machines: Sequence[MachineUsage], p90_time: float) -> str:
         )
         rows.append([name, *shares, upload_mbit, ", ".join(cores)])
     titles = [
-        "Machine, until 90%",
+        f"Machine, until {end_title}",
         *_USAGE_TITLES.values(),
         "Sites send or it receives, Mbit/s",
         "Mean cores",
@@ -100,13 +108,27 @@ def _format_range(values: Iterable[float], number_format: str) -> str:
     return " to ".join(dict.fromkeys(format(value, number_format) for value in (ordered[0], ordered[-1])))
 
 
+def _format_link_rates(record: AdapterNightRecord, roofline: Roofline) -> str:
+    rows = []
+    for rate_mbit in RATES_MBIT:
+        if results := [result for result in record.results if result.link.rate_mbit == rate_mbit]:
+            limits = (roofline.site_limits[result.site].get_seconds(record.kind) for result in results)
+            seconds = _format_percentiles([result.seconds for result in results])
+            slowdown = max(compute_slowdown(result, roofline, record.kind) for result in results)
+            rows.append(
+                [str(rate_mbit), _format_range(limits, ".1f"), *seconds[:2], seconds[3], f"{slowdown:.2f}"]
+            )
+    return _format_table(["Uplink, Mbit/s", "Limit, s", "Half", "90%", "The last", "Worst slowdown"], rows)
+
+
 def _format_last_sites(record: AdapterNightRecord, roofline: Roofline) -> str:
     machine_names = {site: machine.name for machine in record.machines for site in machine.site_names}
     median_seconds = {
         phase: statistics.median(result.phase_seconds[phase] for result in record.results) for phase in PHASES
     }
     rows = []
-    for result in sorted(record.results, key=lambda result: result.seconds)[-_SLOWEST_SITE_COUNT:]:
+    results = sorted(record.results, key=lambda result: compute_slowdown(result, roofline, record.kind))
+    for result in results[-_SLOWEST_SITE_COUNT:]:
         excess = Counter({phase: result.phase_seconds[phase] - median_seconds[phase] for phase in PHASES})
         properties = (result.contract_count, result.link.rate_mbit, result.link.round_trip_ms)
         rows.append(
@@ -119,7 +141,7 @@ def _format_last_sites(record: AdapterNightRecord, roofline: Roofline) -> str:
                 ", ".join(f"{phase} {seconds:.2f}" for phase, seconds in excess.most_common(3)),
             ]
         )
-    titles = ["Last sites", "Machine", "Contracts", "Mbit/s", "Round trip, ms", "Seconds", "Slowdown"]
+    titles = ["Most slowed", "Machine", "Contracts", "Mbit/s", "Round trip, ms", "Seconds", "Slowdown"]
     return _format_table([*titles, "Seconds over the median site"], rows)
 
 

@@ -1,6 +1,7 @@
 """What the servers and clients of `comparison` share. It imports only the standard library."""
 
 import json
+import math
 import os
 import socket
 import sys
@@ -30,6 +31,9 @@ class UploadJob:
     uses_bbr: bool  # Instead of the links' CUBIC.
     idle_seconds: float  # From the server's instruction to the send time that it names.
 
+    def count_bytes(self) -> int:
+        return sum(map(math.prod, self.shapes)) * {"int8": 1, "float32": 4}[self.dtype]
+
     def choose_send_time(self, round_index: int) -> float:
         if not self.send_times:
             return time.time() + self.idle_seconds
@@ -38,12 +42,12 @@ class UploadJob:
         return self.send_times[round_index]
 
 
-def print_round(seconds: list[float], **measurements: float) -> None:
-    """`seconds` run from the send time until the server has each site's tensors."""
+def print_round(seconds: dict[str, float], **measurements: object) -> None:
+    """`seconds` run from the send time until the server has each site's tensors, by the site's host."""
     print(json.dumps({"seconds": seconds, **measurements}), flush=True)
 
 
-def run_job(run_server: Callable[[UploadJob], None], run_client: Callable[[UploadJob], None]) -> None:
+def run_job(run_server: Callable[[UploadJob], None], run_client: Callable[[UploadJob, str], None]) -> None:
     """The job is the program's argument. Clients are forked, so that they share the imported libraries."""
     job = UploadJob(**json.loads(sys.argv[1]))
     if not job.client_hosts:
@@ -53,7 +57,7 @@ def run_job(run_server: Callable[[UploadJob], None], run_client: Callable[[Uploa
         os.setsid()  # Linux weighs sessions first, and each gate also has its own.
         enter_host(host)
         _wait_for_server(job.server_host)
-        run_client(job)
+        run_client(job, host)
 
     for host in job.client_hosts:
         if os.fork() == 0:

@@ -24,11 +24,12 @@ def hash_parameters(parameters: Parameters) -> bytes:
 
 
 class UploadClient(Client):
-    def __init__(self, job: UploadJob) -> None:
+    def __init__(self, job: UploadJob, host: str) -> None:
         generator = np.random.default_rng()
         tensors = [generator.normal(0, 20, shape).astype(job.dtype) for shape in job.shapes]
         parameters = ndarrays_to_parameters(tensors)
-        self.result = FitRes(Status(Code.OK, ""), parameters, 1, {"sha256": hash_parameters(parameters)})
+        metrics = {"sha256": hash_parameters(parameters), "host": host}
+        self.result = FitRes(Status(Code.OK, ""), parameters, 1, metrics)
 
     def fit(self, ins: FitIns) -> FitRes:
         result = copy.deepcopy(self.result)  # Flower empties the parameters that it has sent.
@@ -66,7 +67,7 @@ class TimedUpload(FedAvg):
         cpu_seconds = time.process_time() - self.initial_cpu_seconds
         if failures or any(hash_parameters(each.parameters) != each.metrics["sha256"] for _, each in results):
             raise RuntimeError(f"round {server_round} has wrong tensors or failures: {failures}")
-        seconds = [proxy.arrival_time - self.send_time for proxy, _ in results]
+        seconds = {result.metrics["host"]: proxy.arrival_time - self.send_time for proxy, result in results}
         print_round(seconds, server_cpu=round(cpu_seconds, 1))
         return None, {}
 
@@ -83,10 +84,10 @@ def run_server(job: UploadJob) -> None:
     )
 
 
-def run_client(job: UploadJob) -> None:
+def run_client(job: UploadJob, host: str) -> None:
     start_client(
         server_address=f"{job.server_host}:{PORT}",
-        client=UploadClient(job),
+        client=UploadClient(job, host),
         root_certificates=Path(job.certificate_file).read_bytes(),
     )
 

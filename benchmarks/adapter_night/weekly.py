@@ -1,0 +1,82 @@
+"""The weekly job after a night on separate machines: the vendor's merge, and the pull of every site."""
+
+import hashlib
+import json
+import resource
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import tomli_w
+
+from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME, AdapterSite
+from benchmarks.adapter_night.links import use_host
+from benchmarks.adapter_night.machine import Machine
+from egressgate.privacy.plan import encode_plan
+
+
+class Pull(NamedTuple):
+    seconds: float
+    size_bytes: int
+    sha256: str
+
+
+def _run_command(*arguments: object) -> dict[str, object]:
+    command = [Path(sys.executable).with_name("egressgate"), *map(str, arguments), "--json"]
+    return json.loads(subprocess.check_output(command))
+
+
+def initialize_model(directory: Path, site: AdapterSite) -> None:
+    plan = msgspec.json.decode(encode_plan(site.build_plan()))
+    queries = [
+        {key: value for key, value in query.items() if value is not None}
+        for query in plan["queries"]
+        if query["name"] == ADAPTER_QUERY_NAME
+    ]
+    plan_file = directory / "plan.toml"
+    plan_file.write_text(tomli_w.dumps({"privacy_unit": plan["privacy_unit"], "queries": queries}))
+    config_file = directory / "vendor" / "operator.toml"
+    _run_command("model", "init", "--plan", plan_file, "--dtype", "bfloat16", "--config", config_file)
+
+
+def measure_merge(machine: Machine, label: str) -> dict[str, object]:
+    """Merge every night since the last merge. The shares of the machine's time are means of its cores."""
+    config_file, usage = machine.cluster.directory / "vendor" / "operator.toml", machine.read_usage()
+    cpu_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    result = _run_command("model", "merge", "--label", label, "--config", config_file)
+    growth = {name: value - usage[name] for name, value in machine.read_usage().items()}
+    return {
+        "seconds": round(growth["time"], 1),
+        "received_gb": round(growth["uploaded_bytes"] / 1e9, 2),
+        "cpu_seconds": round(sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu_seconds, 1),
+        "busy": round(growth["busy_seconds"] / growth["time"], 2),
+        "steal": round(growth["steal_seconds"] / growth["time"], 2),
+        "result": {name: value for name, value in result.items() if isinstance(value, int | str)},
+    }
+
+
+def _pull_model(start_time: float, site: AdapterSite) -> tuple[float, Path]:
+    path = site.directory / "model.safetensors"
+    with use_host(site.link.host):
+        time.sleep(start_time - time.time())
+        _run_command("model", "pull", "--output", path, "--config", site.directory / "auditor.toml")
+    return time.time() - start_time, path
+
+
+def pull_models(sites: Sequence[AdapterSite], start_time: float) -> dict[str, Pull]:
+    """Run `model pull` at each of `sites`, and return the results by the site's host."""
+    with ThreadPoolExecutor(len(sites)) as executor:
+        results = list(executor.map(partial(_pull_model, start_time), sites))
+    pulls = {}
+    for site, (seconds, path) in zip(sites, results, strict=True):
+        pulls[site.link.host] = Pull(
+            seconds, path.stat().st_size, hashlib.sha256(path.read_bytes()).hexdigest()
+        )
+        path.unlink()
+    return pulls
