@@ -101,7 +101,8 @@ def main() -> None:
     parser.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
     parser.add_argument("--store-hosts", nargs="+", required=True)
     parser.add_argument("--drives", type=int, default=1, help="on each machine")
-    parser.add_argument("--parity", type=int, default=2, help="of all drives")
+    parser.add_argument("--parity", type=int, default=1, help="of each set's drives")
+    parser.add_argument("--set-size", type=int, default=4, help="the drives that hold one object")
     parser.add_argument("--prefix", default="objects")
     parser.add_argument("--size-mib", type=float, default=8)
     parser.add_argument("--processes", type=int, default=4)
@@ -114,7 +115,11 @@ def main() -> None:
     services.add_host_name(services.STORE_HOST, arguments.store_hosts)
     if arguments.step == "serve":
         store = services.Store(
-            arguments.store_hosts, arguments.dir.parent, arguments.parity, arguments.drives
+            arguments.store_hosts,
+            arguments.dir.parent,
+            arguments.set_size,
+            arguments.parity,
+            arguments.drives,
         )
         services.start_store(arguments.dir, store)
     else:

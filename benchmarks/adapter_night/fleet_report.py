@@ -92,7 +92,7 @@ def measure_capacity(machines: Sequence[MachineResults]) -> dict[str, float]:
     synced_bytes = sum(
         machine.rates.synced_bytes for machine in machines if machine.host in options.store_hosts
     )
-    data_fraction = 1 - options.parity / len(options.store_hosts)
+    data_fraction = 1 - options.parity / options.set_size
     bounds["disks"] = round(data_fraction * synced_bytes * PACKET_OVERHEAD / BYTES_PER_MBIT)
     server_rates = defaultdict[float, list[list[float]]](list)
     for part in (part for machine in machines for part in machine.rounds if part.rates_mbit):

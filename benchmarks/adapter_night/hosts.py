@@ -73,7 +73,10 @@ def load_machine(directory: Path, host: str) -> Machine:
     machine = Machine(host, cluster, fleet, [], [], ingest_hosts=options.ingest_hosts)
     if options.store_hosts:
         drive_directory = Path(options.drive_directory or options.input_directory)
-        machine = replace(machine, store=services.Store(options.store_hosts, drive_directory, options.parity))
+        machine = replace(
+            machine,
+            store=services.Store(options.store_hosts, drive_directory, options.set_size, options.parity),
+        )
     if host not in options.site_hosts:
         cluster.nodes = [node for node in cluster.nodes if node.host == host]
         return replace(machine, interface=find_interface(options.site_hosts[0]))
@@ -253,7 +256,8 @@ def main() -> None:
     provision.add_argument(
         "--drive-directory", type=Path, help="on each of those; default: --input-directory"
     )
-    provision.add_argument("--parity", type=int, default=2, help="of the store's drives")
+    provision.add_argument("--parity", type=int, default=1, help="of each set's drives")
+    provision.add_argument("--set-size", type=int, default=4, help="the store's drives that hold one object")
     add_night_arguments(night)
     night.add_argument(
         "--kinds", nargs="+", choices=("api", "serve", "command", *FAULT_KINDS), default=["api"]

@@ -25,7 +25,8 @@ _STORE_START_TIMEOUT_SECONDS = 120
 class Store(NamedTuple):
     hosts: Sequence[str]
     drive_directory: Path  # It has the same path on each of `hosts`.
-    parity_count: int
+    set_size: int  # The drives that hold one object.
+    parity_count: int  # Of those.
     drive_count: int = 1  # Of each host. A drive is a directory.
 
 
@@ -52,6 +53,7 @@ def start_store(directory: Path, store: Store) -> None:
     environment = MINIO_ENVIRONMENT | {
         "MINIO_CI_CD": "on",  # MinIO otherwise refuses a drive on the root file system.
         "MINIO_STORAGE_CLASS_STANDARD": f"EC:{store.parity_count}",
+        "MINIO_ERASURE_SET_DRIVE_COUNT": str(store.set_size),
         "HOME": str(directory),
     }
     command = ["minio", "server", "--quiet", "--address", f":{STORE_PORT}", *drives]
