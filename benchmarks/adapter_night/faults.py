@@ -76,7 +76,7 @@ class PeakFaults:
             self._counts["slow_processes"] = len(pids)
         for name, hosts in (("ingest", machine.ingest_hosts), ("store", machine.store.hosts)):
             if machine.name == hosts[1]:
-                self.victim_names.add(machine.name)
+                self.victim_names |= {machine.name, *(node.name for node in machine.cluster.nodes)}
                 # The fast links send about half of the night's bytes, and this is half of those.
                 threshold_bytes = len(machine.fleet) * self._half_payload_bytes / 2 / len(hosts)
                 apply_fault = partial(silence_machine, machine, pids, self._stack)

@@ -30,6 +30,7 @@ _REPEAT_COUNT = 3  # The fastest counts, so that other load does not raise the r
 PACKET_OVERHEAD = 1514 / 1448  # Ethernet, IP and TCP headers.
 _ROUND_TRIP_COUNT = 3  # The cosignatures, the entries, and the chunks with the receipt.
 _MIN_SITE_LIMIT_SECONDS = 4  # Or a small, near site's ratio would measure only fixed costs.
+_PACKED_TOTAL_BYTES = 3  # Of a site with few contracts.
 _GATE_COPY_COUNT = 3
 _STORED_COPY_COUNT = 6  # Three gate replicas and three shard replicas. All but the first arrive over TLS.
 
@@ -101,7 +102,7 @@ def compute_roofline(
     value_count, payload_bytes = plan.get_query(ADAPTER_QUERY_NAME).size, count_payload_bytes(plan)
     statistic_value_count = sum(query.size for query in plan.queries) - value_count
     is_summed = fleet[0].input_format == "summed"
-    totals_bytes = 8 * value_count
+    totals_bytes = (_PACKED_TOTAL_BYTES if is_summed else 8) * value_count
     stored_bytes = (_GATE_COPY_COUNT if is_summed else _STORED_COPY_COUNT) * payload_bytes
     contract_bytes = count_gradient_bytes(fleet[:1]) / fleet[0].contract_count
     size_mbit = payload_bytes * PACKET_OVERHEAD / BYTES_PER_MBIT

@@ -56,6 +56,8 @@ def start_store(directory: Path, store: Store) -> None:
         "MINIO_ERASURE_SET_DRIVE_COUNT": str(store.set_size),
         "HOME": str(directory),
     }
+    (store.drive_directory / "drives").mkdir(parents=True, exist_ok=True)
+    subprocess.run(["chattr", "+D", store.drive_directory / "drives"], check=True)  # MinIO syncs no rename.
     command = ["minio", "server", "--quiet", "--address", f":{STORE_PORT}", *drives]
     _start_service(directory, "store", command, environment)
     create_bucket()

@@ -11,6 +11,7 @@ import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -260,10 +261,10 @@ class _LogReader:
 def _send_request(
     url: str, context: ssl.SSLContext, method: str, path: str, body: bytes | None, headers: dict[str, str]
 ) -> bytes:
-    address = url.removeprefix("https://")
+    address = urlsplit(url).netloc
     connection = http.client.HTTPSConnection(address, timeout=REQUEST_TIMEOUT_SECONDS, context=context)
     with contextlib.closing(connection):
-        connection.request(method, path, body, headers)
+        connection.request(method, urlsplit(url).path + path, body, headers)
         response = connection.getresponse()
         reply = response.read()
     if response.status != 200:
