@@ -40,11 +40,11 @@ SMALL_PLAN = Plan(
 
 
 @functools.cache
-def build_adapter_plan_toml(rank: int) -> bytes:
+def build_adapter_plan_toml(rank: int, model: str = "qwen") -> bytes:
     """Return the plan of `adapter_night`."""
     plan = tomllib.loads(build_plan_toml().decode())
     adapter = {"name": ADAPTER_QUERY_NAME, "kind": "vector_sum", "table": "gradients", "column": "gradient"}
-    adapter |= {"clip_norm": 1.0, "weight": STATISTIC_COUNT, "tensors": build_shapes(rank)}
+    adapter |= {"clip_norm": 1.0, "weight": STATISTIC_COUNT, "tensors": build_shapes(rank, model)}
     return tomli_w.dumps(plan | {"query": [*plan["query"][:STATISTIC_COUNT], adapter]}).encode()
 
 

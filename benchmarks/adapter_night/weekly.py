@@ -12,13 +12,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-import tomli_w
-
-from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME, AdapterSite
+from benchmarks.adapter_night.inputs import AdapterSite
 from benchmarks.adapter_night.links import use_host
 from benchmarks.adapter_night.machine import Machine
-from egressgate.privacy.plan import encode_plan
+from benchmarks.scripted_adapters import build_adapter_plan_toml
 
 
 class Pull(NamedTuple):
@@ -33,14 +30,7 @@ def _run_command(*arguments: object) -> dict[str, object]:
 
 
 def initialize_model(directory: Path, site: AdapterSite) -> None:
-    plan = msgspec.json.decode(encode_plan(site.build_plan()))
-    queries = [
-        {key: value for key, value in query.items() if value is not None}
-        for query in plan["queries"]
-        if query["name"] == ADAPTER_QUERY_NAME
-    ]
-    plan_file = directory / "plan.toml"
-    plan_file.write_text(tomli_w.dumps({"privacy_unit": plan["privacy_unit"], "queries": queries}))
+    (plan_file := directory / "plan.toml").write_bytes(build_adapter_plan_toml(site.rank, site.model))
     config_file = directory / "vendor" / "operator.toml"
     _run_command("model", "init", "--plan", plan_file, "--dtype", "bfloat16", "--config", config_file)
 
