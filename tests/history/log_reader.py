@@ -74,11 +74,16 @@ def read_journals(auditor_file: Path, timeout_seconds: float = 60) -> list[Any]:
     return _LogReader(auditor_file, timeout_seconds).read_journals()
 
 
+def read_gate_payload(auditor_file: Path, index: int, timeout_seconds: float = 60) -> bytes:
+    """Return the gate's payload file of entry `index` in generation 0."""
+    reader, skipped = _LogReader(auditor_file, timeout_seconds), {(0, each) for each in range(index)}
+    return decode_body(reader.read_gate_files(0, reader.read_gate_leaves(0, index + 1), skipped)[index])
+
+
 def read_payload_copies(auditor_file: Path, index: int, timeout_seconds: float = 60) -> tuple[bytes, bytes]:
     """Return the gate's and the shard's payload file of entry `index` in generation 0."""
-    reader, skipped = _LogReader(auditor_file, timeout_seconds), {(0, each) for each in range(index)}
-    payload = decode_body(reader.read_gate_files(0, reader.read_gate_leaves(0, index + 1), skipped)[index])
-    return payload, reader.read_mirror_file(0, index, len(payload))
+    payload = read_gate_payload(auditor_file, index, timeout_seconds)
+    return payload, _LogReader(auditor_file, timeout_seconds).read_mirror_file(0, index, len(payload))
 
 
 class _LogReader:
