@@ -130,6 +130,11 @@ def test_requests_and_their_total_are_bounded_on_a_fast_distant_link():
     assert shard.max_window_chunk_count * CHUNK_SIZE_BYTES <= 32 * 2**20
 
 
+def test_file_of_16_mib_takes_at_most_twelve_requests():
+    (shard := Shard()).upload_files(128)
+    assert len(shard.requests) <= 12
+
+
 def test_backlog_of_small_files_takes_fewer_round_trips_than_files():
     assert Shard(1000, 0.25).upload_files(*[ADAPTER_CHUNK_COUNT] * 40) < 15 * 0.25
 
