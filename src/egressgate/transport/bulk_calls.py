@@ -14,7 +14,7 @@ from egressgate.transport.frame_parser import encode_frame_header
 from egressgate.transport.interfaces import BulkHandler
 from egressgate.transport.loss_detector import get_acknowledgement_timeout
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import TransferState, read_transfer_state
+from egressgate.transport.sockets import TransferState, discard_unsent_data, read_transfer_state
 
 MAX_CONNECTION_COUNT = 32  # To each member. Further calls wait.
 IDLE_TIMEOUT_SECONDS = 30.0
@@ -92,6 +92,7 @@ class BulkConnection:
             self.is_open = False
             self._has_reply.set()
             self._frames.put_nowait(None)
+            discard_unsent_data(self._socket)  # An abandoned request would still arrive, beside its repeat.
             self._transport.abort()
 
 

@@ -11,6 +11,7 @@ import uvloop
 from egressgate.errors import UnavailableError
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.peer_files import PeerFiles
+from egressgate.transport.bulk_calls import BulkConnection
 from egressgate.transport.frame_parser import encode_frame
 from egressgate.transport.peer_network import MAX_UNSENT_KERNEL_BYTES, TCP_NOTSENT_LOWAT
 from tests.simulation.runtime.disk import Drive
@@ -87,6 +88,23 @@ def test_call_replaces_the_idle_connections_that_a_firewall_has_forgotten(config
             assert len(first.network.bulk_calls.read_states(1)) == 1
 
     uvloop.run(run())
+
+
+def test_closed_connection_does_not_deliver_the_rest_of_its_request():
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            transport, _ = await asyncio.get_running_loop().create_connection(
+                asyncio.Protocol, *server.getsockname()
+            )
+            connection = BulkConnection(transport, 1, 0)
+            connection.send_request(bytes(2**24), 0)
+            connection.close()
+            await wait_until(lambda: connection.read_state().data_silence_seconds == math.inf)
+            with server.accept()[0] as receiver, pytest.raises(ConnectionResetError):
+                while receiver.recv(2**20):
+                    pass
+
+    asyncio.run(run())
 
 
 def test_timeout_of_a_bulk_call_restarts_while_its_reply_arrives(configs):
