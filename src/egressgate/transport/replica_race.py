@@ -51,7 +51,7 @@ class _RunningRequest:
     start_time: float
     activity_time: float  # When its bytes last moved, or until when a heartbeat promised the next one.
     transfer_seconds: float = 0.0
-    has_trial: bool = False
+    next_trial_time: float = -math.inf
     is_losing_packets: bool = False
     is_lossy: bool = False
     has_arrived: bool = False  # A heartbeat has shown that it has reached its replica.
@@ -96,7 +96,10 @@ class ReplicaRace:
         if is_trial:
             urls, self._trial_time = [*urls[1:], urls[0]], math.inf
             for route, request in self._requests.items():
-                request.has_trial |= self._is_suspect(route, start_time)
+                if self._is_suspect(route, start_time):
+                    # A trial during a congestion says nothing about the time after it.
+                    interval_seconds = MAX_CHUNK_OVERDUE_SECONDS if self._proof_factor > 1 else math.inf
+                    request.next_trial_time = start_time + interval_seconds
         route = RangeRoute(tuple(urls), is_raced=chunk_count > 0 and not is_trial, url=urls[0])
         if chunk_count:
             self._requests[route] = _RunningRequest(route.url, chunk_count, start_time, start_time)
@@ -156,12 +159,12 @@ class ReplicaRace:
         return (is_long and now >= self._trial_time) or self.find_suspect(now) is not None
 
     def find_suspect(self, now: float) -> RangeRoute | None:
-        """Return the oldest request that is stalled or late, and has had no trial."""
+        """Return the oldest request that is stalled or late, and is due for a trial."""
         return next(
             (
                 route
                 for route, request in self._requests.items()
-                if not request.has_trial and self._is_suspect(route, now)
+                if now >= request.next_trial_time and self._is_suspect(route, now)
             ),
             None,
         )

@@ -115,3 +115,15 @@ def test_range_that_is_lost_in_mid_transfer_moves_to_an_open_connection(
     schedule.mark_overdue_attempts(3, is_stall_confirmed=True)
     (repeat,) = schedule.start_due_attempts(3)
     assert (repeat.candidate, repeat.needs_new_connection) == (candidates[1], needs_new_connection)
+
+
+def test_range_that_trickles_after_a_congestion_gets_another_trial():
+    race = ReplicaRace(URLS, 0.02, 0)
+    route = race.start_request(8, 0)
+    for now, transfer_seconds, loss_time in ((1.5, 0.1, 0.3), (2, 0.5, 2.2)):
+        progress = RequestProgress(0, transfer_seconds, is_acknowledged=False, loss_time=loss_time)
+        route.monitor.read_progress = lambda progress=progress: progress
+        race.read_progress(now)
+    race.record_reply(race.start_request(1, 25, is_trial=True), 28)
+    assert race.list_overtaken_routes(32) == []
+    assert [race.needs_trial(0, now) for now in (30, 32)] == [False, True]
