@@ -90,8 +90,9 @@ class TransferWindow:
         """`accepted_count` chunks, of any request, were accepted during this request's `latency_seconds`."""
         latency_seconds = max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
         self._min_latency_seconds = min(self._min_latency_seconds, latency_seconds)
-        if latency_seconds > WINDOW_SECONDS / 2 + self._slow_start_seconds:
-            self._min_request_count = INITIAL_REQUEST_COUNT  # Pauses hardly count, and each request costs.
+        if latency_seconds > WINDOW_SECONDS / 6 + self._slow_start_seconds:
+            # Pauses hardly count, and an object store takes two large parts faster than four small ones.
+            self._min_request_count = INITIAL_REQUEST_COUNT
         chunk_count = self._compute_chunk_count(range_length, accepted_count, latency_seconds)
         self.range_length = min(
             math.ceil(chunk_count / self._min_request_count),
