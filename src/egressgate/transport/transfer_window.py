@@ -37,7 +37,7 @@ MAX_PULL_CONNECTION_COUNT = 16
 PULL_CHUNKS_PER_CONNECTION = 24
 # With its other fields, such a range fits nginx's default body limit.
 PROXY_RANGE_LENGTH = MAX_CHUNK_REQUEST_BYTES // CHUNK_SIZE_BYTES - 1
-# A further connection needs ranges of this length, because each request costs the shard CPU time.
+# On a near path, a further connection needs ranges of this length. Each request costs the shard CPU time.
 EFFICIENT_RANGE_LENGTH = 15
 # Requests that start together overflow a slow link's queue, so they are spread over the least latency.
 # A shorter pause is not worth its timer. After a longer one, the kernel would start slowly again.
@@ -199,12 +199,11 @@ class DeliveryPath:
         if chunk_count <= min(self.initial_chunk_count, self.max_range_length):
             return 1  # That costs the shard least, and its reply has the receipt.
         is_limited = self.max_range_length <= PROXY_RANGE_LENGTH
+        # Further connections shorten a slow start, which matters only on a distant path.
+        is_distant = SLOW_START_ROUND_TRIP_COUNT * self.round_trip_seconds > MIN_REMAINDER_SECONDS / 2
+        min_length = PROXY_RANGE_LENGTH if is_limited or is_distant else EFFICIENT_RANGE_LENGTH
         count = min(
-            int(
-                MAX_WINDOW_FRACTION
-                * chunk_count
-                / (PROXY_RANGE_LENGTH if is_limited else EFFICIENT_RANGE_LENGTH)
-            ),
+            int(MAX_WINDOW_FRACTION * chunk_count / min_length),
             self.initial_chunk_count if is_limited else min(self.initial_chunk_count, FAST_REQUEST_COUNT),
         )
         return max(count, INITIAL_REQUEST_COUNT)
