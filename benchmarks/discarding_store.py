@@ -34,6 +34,10 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def do_DELETE(self) -> None:
         self._send_reply(204)
 
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):  # A benchmark may kill a client.
+            super().handle()
+
     def log_message(self, *_: object) -> None:
         """Log nothing."""
 

@@ -130,12 +130,7 @@ def open_store(name: str, directory: Path) -> Iterator[str]:
             yield server.url_template.format("bucket/vendor")
 
 
-def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contextlib.ExitStack) -> dict:
-    # 1. Everything but the ingest nodes inherits the other cores.
-    cores = sorted(os.sched_getaffinity(0))
-    stack.callback(os.sched_setaffinity, 0, cores)
-    ingest_cores = cores[-max(arguments.nodes) * (1 + arguments.double) :]
-    os.sched_setaffinity(0, set(cores) - set(ingest_cores))
+def provision_vendor(store_name: str, stack: contextlib.ExitStack) -> tuple[Path, VendorLayout]:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ingest-scaling-")))
     layout = VendorLayout(
         name="vendor.example",
@@ -146,9 +141,19 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
         public_url=f"https://localhost:{allocate_ports(1)[0]}",
     )
     provision_cluster(
-        directory, layout, [], payload_uri=stack.enter_context(open_store(arguments.store, directory))
+        directory, layout, [], payload_uri=stack.enter_context(open_store(store_name, directory))
     )
     stack.callback(lambda: Cluster(directory).stop_nodes())
+    return directory, layout
+
+
+def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contextlib.ExitStack) -> dict:
+    # 1. Everything but the ingest nodes inherits the other cores.
+    cores = sorted(os.sched_getaffinity(0))
+    stack.callback(os.sched_setaffinity, 0, cores)
+    ingest_cores = cores[-max(arguments.nodes) * (1 + arguments.double) :]
+    os.sched_setaffinity(0, set(cores) - set(ingest_cores))
+    directory, layout = provision_vendor(arguments.store, stack)
     start_ingest_nodes(directory, node_count, ingest_cores)
     balancer = BALANCER_TYPES[arguments.balancer](Cluster(directory), layout.public_url, process_count=8)
     stack.enter_context(balancer)
