@@ -1,8 +1,9 @@
-"""An S3 endpoint that reads every object in full, and keeps only the small ones. It has no disk to fill."""
+"""An S3 endpoint that receives every object in full, and keeps only the small ones."""
 
 import contextlib
 import http.server
 import multiprocessing
+import socket
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
@@ -10,6 +11,8 @@ from tests.support.object_store import confine_clients
 from tests.support.store_servers import format_minio_url
 
 MAX_KEPT_BYTES = 2**16
+_DISCARD_FLAGS = socket.MSG_WAITALL | socket.MSG_TRUNC
+_UNUSED_BUFFER = bytearray(2**24)
 
 
 class _Handler(http.server.BaseHTTPRequestHandler):
@@ -21,9 +24,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         if (size_bytes := int(self.headers["content-length"])) <= MAX_KEPT_BYTES:
             self.objects[self.path] = self.rfile.read(size_bytes)
         else:
-            buffer = memoryview(bytearray(2**20))
-            while size_bytes and (count := self.rfile.readinto(buffer[:size_bytes])):
-                size_bytes -= count
+            size_bytes -= len(self.rfile.read1(MAX_KEPT_BYTES))  # This empties its buffer.
+            if size_bytes != self.connection.recv_into(_UNUSED_BUFFER, size_bytes, _DISCARD_FLAGS):
+                raise ConnectionError
         self._send_reply(200)
 
     def do_GET(self) -> None:

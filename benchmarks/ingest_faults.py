@@ -108,7 +108,7 @@ def inject_fault(kind: str, pids: list[int]) -> Iterator[None]:
 def measure_fault(
     arguments: argparse.Namespace, fault: str, stack: contextlib.ExitStack
 ) -> dict[str, object]:
-    directory, layout = provision_vendor("discard", stack)
+    directory, layout = provision_vendor("discard", 1, stack)
     start_ingest_nodes(directory, arguments.machines, sorted(os.sched_getaffinity(0)))
     balancers = [directory / f"vendor/balancer/ingest-{index}" for index in range(arguments.machines)]
     pids = [

@@ -130,12 +130,14 @@ def open_store(name: str, directory: Path) -> Iterator[str]:
             yield server.url_template.format("bucket/vendor")
 
 
-def provision_vendor(store_name: str, stack: contextlib.ExitStack) -> tuple[Path, VendorLayout]:
+def provision_vendor(
+    store_name: str, shard_count: int, stack: contextlib.ExitStack
+) -> tuple[Path, VendorLayout]:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ingest-scaling-")))
     layout = VendorLayout(
         name="vendor.example",
         witness_groups=(allocate_addresses(4),),
-        shards=(allocate_addresses(3),),
+        shards=tuple(allocate_addresses(3) for _ in range(shard_count)),
         model_log=allocate_addresses(3),
         settings=NodeSettings(runtime_root=str(generate_runtime_root())),
         public_url=f"https://localhost:{allocate_ports(1)[0]}",
@@ -153,7 +155,7 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
     stack.callback(os.sched_setaffinity, 0, cores)
     ingest_cores = cores[-max(arguments.nodes) * (1 + arguments.double) :]
     os.sched_setaffinity(0, set(cores) - set(ingest_cores))
-    directory, layout = provision_vendor(arguments.store, stack)
+    directory, layout = provision_vendor(arguments.store, arguments.shards, stack)
     start_ingest_nodes(directory, node_count, ingest_cores)
     balancer = BALANCER_TYPES[arguments.balancer](Cluster(directory), layout.public_url, process_count=8)
     stack.enter_context(balancer)
@@ -182,6 +184,7 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
     barrier.wait(timeout=300)
     time.sleep(WARM_UP_SECONDS)
     labels = measure.label_processes(Cluster(directory).get_status())
+    labels |= dict.fromkeys((client.pid for client in clients), "client")
     cpu_seconds, start_time, totals = (
         measure.read_cpu_seconds(labels),
         time.monotonic(),
@@ -242,6 +245,7 @@ def main() -> None:
     parser.add_argument("--store", choices=("discard", "minio"), default="discard")
     parser.add_argument("--balancer", choices=BALANCER_TYPES, default="nginx")
     parser.add_argument("--rank", type=int, default=310, help="the adapter has 135,168 bytes for each rank")
+    parser.add_argument("--shards", type=int, default=3, help="one shard cannot keep eight nodes busy")
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--uploads", type=int, default=60, help="sites that upload at any time")
     parser.add_argument("--clients", type=int, default=10, help="processes")

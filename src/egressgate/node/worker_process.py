@@ -55,6 +55,9 @@ MAX_THREAD_COUNT = 2
 # Each connection brings a handshake, which delays the requests on the others.
 MAX_INSTRUCTIONS_PER_ITERATION = 8
 _PR_SET_PDEATHSIG = 1  # From linux/prctl.h.
+# By their numbers in malloc.h: M_TRIM_THRESHOLD and M_MMAP_THRESHOLD. With the defaults, the kernel maps and
+# zeroes the memory of most bodies anew (journal/ingest-nodes.md).
+_MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20}
 
 logger = logging.getLogger("egressgate.node.worker_process")
 
@@ -207,6 +210,9 @@ def run_worker(control_socket: socket.socket) -> NoReturn:
     try:
         # Unlike the end of the control socket, this also ends a worker that is paused or hangs.
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+        if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none.
+            for option in _MALLOC_OPTIONS.items():
+                mallopt(*option)
         for signal_number in (signal.SIGINT, signal.SIGHUP):  # The state process handles them.
             signal.signal(signal_number, signal.SIG_IGN)
         data, descriptors, *_ = socket.recv_fds(control_socket, MAX_MESSAGE_BYTES, 1)

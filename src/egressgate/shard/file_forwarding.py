@@ -7,7 +7,7 @@ import asyncio
 import collections
 import contextlib
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -91,8 +91,10 @@ class ChunkForwarder:
         self._report_task: asyncio.Task[None] | None = None
         self._is_report_due = False
 
-    def start_forwards(self, message: ForwardedChunks, member_ids: Iterable[int]) -> list[Forward]:
+    def start_forwards(self, message: ForwardedChunks, member_ids: Sequence[int]) -> list[Forward]:
         """Skip a member that is far behind. It copies the range later, at its own pace."""
+        if not member_ids:  # The encoding would copy the range.
+            return []
         request, forwards, loop = msgspec.msgpack.encode(message), [], asyncio.get_running_loop()
         for member_id in member_ids:
             queue = self._queues[member_id]

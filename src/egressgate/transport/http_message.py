@@ -1,7 +1,6 @@
 """HTTP/1.1 framing shared by the client and the server. llhttp, through httptools, does all the parsing."""
 
 import asyncio
-import io
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from itertools import chain
@@ -14,6 +13,7 @@ from egressgate.errors import EgressGateError, FormatError
 Parser = TypeVar("Parser", HttpRequestParser, HttpResponseParser)
 
 MAX_HEADER_BYTES = 65536  # From the start line to the empty line, inclusive.
+_MIN_PART_BYTES = 1024  # Of a body. Each part costs 41 bytes more, which no limit counts.
 _OVERSIZED_HEADERS_MESSAGE = f"the HTTP headers exceed {MAX_HEADER_BYTES} bytes"
 
 
@@ -36,7 +36,8 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
         self.parser: Parser = parser_type(self)
         self.is_parsing = True
         self.header_fields: list[tuple[bytes, bytes]] = []  # Of the incomplete head or trailer.
-        self._body = io.BytesIO()
+        self._body_parts: list[bytes] = []  # A growing buffer would copy a large body several times.
+        self._body_bytes = 0
         self._header_bytes = 0  # Parsed since the last head, body byte or message, so trailers count too.
 
     @abstractmethod
@@ -94,14 +95,17 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
 
     def on_body(self, chunk: bytes) -> None:
         self._header_bytes = 0
-        if self.admit_chunk(len(chunk), self._body.tell() + len(chunk)):
-            self._body.write(chunk)
+        if self.admit_chunk(len(chunk), self._body_bytes + len(chunk)):
+            self._body_bytes += len(chunk)
+            if self._body_parts and len(self._body_parts[-1]) < _MIN_PART_BYTES:
+                chunk = self._body_parts.pop() + chunk
+            self._body_parts.append(chunk)
 
     def on_message_complete(self) -> None:
         if self.header_fields:
             self.check_field_size(0)
             self.header_fields.clear()  # Trailers are discarded.
-        body = self._body.getvalue()
+        body = b"".join(self._body_parts)
         self.discard_body()
         self._header_bytes = 0
         self.receive_body(body)
@@ -113,7 +117,7 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
             raise FormatError(_OVERSIZED_HEADERS_MESSAGE)
 
     def discard_body(self) -> None:
-        self._body = io.BytesIO()
+        self._body_parts, self._body_bytes = [], 0
 
     def _stop_parser(self, error: EgressGateError) -> None:
         self.is_parsing = False
