@@ -178,6 +178,24 @@ groups:
         annotations:
           summary: "The node has been queueing or refusing requests for longer than a nightly burst lasts."
           runbook_url: docs/runbooks.md#a-node-is-down
+      - alert: EgressgateIngestCallsFailing
+        expr: increase(egressgate_ingest_failed_calls_total[15m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "The ingest node reaches no replica of a group, or the replicas refuse its certificate."
+          runbook_url: docs/runbooks.md#a-node-is-down
+      - alert: EgressgateIngestBypassed
+        expr: sum(increase(egressgate_shard_uploaded_bytes_total[1h])) > sum(increase(egressgate_ingest_uploaded_bytes_total[1h]))
+        labels: {severity: warning}
+        annotations:
+          summary: "The shards' replicas take more uploads than the ingest nodes do."
+          runbook_url: docs/runbooks.md#a-node-is-down
+      - alert: EgressgateWorkersRestarting
+        expr: increase(egressgate_worker_restarts_total[1h]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The node's workers keep dying or hanging. Its log has their exit codes."
+          runbook_url: docs/runbooks.md#a-node-is-down
       - alert: EgressgateModelLogNotMirrored
         expr: egressgate_model_log_has_mirror == 0
         for: 1h
@@ -311,6 +329,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Reading takes more than half of the lead time. Raise retry_interval_seconds."
+          runbook_url: docs/runbooks.md#a-day-is-not-released
+      - alert: EgressgateAccumulatorFlushFailing
+        expr: egressgate_accumulator_flush_failed == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The accumulator cannot write its summed part, so trainers' flushes fail."
+          runbook_url: docs/runbooks.md#a-day-is-not-released
+      - alert: EgressgateAccumulatorRowsLost
+        expr: >
+          increase(egressgate_accumulator_discarded_units_total[1h]) > 0
+          or egressgate_accumulator_discarded_units_total > 0 and time() - process_start_time_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A seal or a second accumulator has cost rows that were not flushed."
           runbook_url: docs/runbooks.md#a-day-is-not-released
   - name: egressgate-upkeep
     rules:

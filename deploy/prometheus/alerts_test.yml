@@ -11,6 +11,28 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="EgressgateNoLeader",group="b"}', value: 1}]
+  - name: uploads that bypass failing ingest nodes alert, as do an accumulator's failed flush and lost rows
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_uploaded_bytes_total{instance="shard"}', values: "0+100x20"}
+      - {series: 'egressgate_ingest_uploaded_bytes_total{instance="ingest"}', values: "0+1x20"}
+      - {series: 'egressgate_ingest_failed_calls_total{instance="ingest"}', values: "0+5x20"}
+      - {series: 'egressgate_accumulator_flush_failed{instance="accumulator"}', values: "1x20"}
+      - {series: 'egressgate_accumulator_discarded_units_total{instance="accumulator"}', values: "0x5 3x15"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="EgressgateIngestBypassed"}', value: 1}
+          - {labels: '{alertname="EgressgateIngestCallsFailing"}', value: 1}
+          - {labels: '{alertname="EgressgateAccumulatorFlushFailing"}', value: 1}
+          - {labels: '{alertname="EgressgateAccumulatorRowsLost"}', value: 1}
+  - name: uploads to a vendor without ingest nodes do not alert
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_uploaded_bytes_total{instance="shard"}', values: "0+100x20"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
   - name: a shard alerts when no replica is ready, and not when one is cut off
     interval: 1m
     input_series:

@@ -16,6 +16,7 @@ import pytest
 from egressgate import api
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.audit.config import AuditorConfig
+from egressgate.cluster.ports import allocate_ports
 from egressgate.ledger.chain import Trust
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.node import highest_serial
@@ -27,7 +28,8 @@ from egressgate.shard.config import ShardConfig
 from egressgate.shard.ingest_config import IngestConfig
 from egressgate.transport.rpc import Endpoint
 from egressgate.witness.config import WitnessConfig
-from tests.support.cluster import run_cli, wait_until
+from tests.support.cluster import SITE, RunningCluster, run_cli, wait_until
+from tests.support.object_store import serve_object_store
 from tests.support.releaser import run_releaser
 
 REPOSITORY = Path(__file__).parents[2]
@@ -59,12 +61,28 @@ def read_auditor_metrics(cluster):
             process.kill()
 
 
-def test_alert_rules_use_only_metrics_that_are_exported(cluster):
+def read_added_node_metrics(cluster, directory):
+    """Return the names of the metrics of an ingest node and an accumulator."""
+    balancer, ingest, accumulator = (f"127.0.0.1:{port}" for port in allocate_ports(3))
+    cluster.run_as("operator", "vendor", "write-balancer", "--public-url", f"https://{balancer}")
+    cluster.run_as("owner", "site", "add-accumulator", accumulator, "--directory", directory)
+    with serve_object_store(directory) as url_template:
+        cluster.run_as(
+            "operator", "vendor", "add-ingest", ingest, "--payload-uri", url_template.format("bucket")
+        )
+        cluster = RunningCluster(cluster.directory)
+        cluster.start_nodes(names := ["ingest-0", f"{SITE}-accumulator"])
+        wait_until(lambda: cluster.read_metrics("ingest-0")["ready"])
+        return set().union(*map(cluster.read_metrics, names))
+
+
+def test_alert_rules_use_only_metrics_that_are_exported(cluster, tmp_path):
     exported = read_auditor_metrics(cluster).union(
         *(cluster.read_metrics(node.name) for node in cluster.nodes)
     )
     with run_releaser(cluster, directory=str(cluster.directory)) as releaser:
         exported.update(name.partition("{")[0] for name in releaser.read_metrics())
+    exported |= read_added_node_metrics(cluster, tmp_path)
     used = set(re.findall(r"\begressgate_(\w+)", (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()))
     assert used and used - exported == set()
 
