@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import multiprocessing
 import socket
+import time
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
@@ -27,6 +28,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             size_bytes -= len(self.rfile.read1(MAX_KEPT_BYTES))  # This empties its buffer.
             if size_bytes != self.connection.recv_into(_UNUSED_BUFFER, size_bytes, _DISCARD_FLAGS):
                 raise ConnectionError
+            time.sleep(self.server.latency_seconds)
         self._send_reply(200)
 
     def do_GET(self) -> None:
@@ -58,9 +60,10 @@ class _Server(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def run_discarding_store() -> Iterator[str]:
+def run_discarding_store(latency_seconds: float) -> Iterator[str]:
     """Yield its `payload_uri`."""
     with _Server(("127.0.0.1", 0), _Handler) as server, confine_clients(server.server_port):
+        server.latency_seconds = latency_seconds
         (process := multiprocessing.Process(target=server.serve_forever, daemon=True)).start()
         try:
             yield format_minio_url("bucket/vendor", f"127.0.0.1:{server.server_port}")

@@ -22,6 +22,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import uvloop
@@ -42,6 +43,7 @@ from tests.support.machines import Balancer, HaproxyBalancer
 from tests.support.store_servers import run_minio
 
 WARM_UP_SECONDS = 3
+CLOUD_LATENCY_SECONDS = 0.15  # Of each write to the store `discard-late`.
 MAX_NIGHT_COUNT = 24  # Of one site, whose windows must not be too old.
 BALANCER_TYPES = {"nginx": Balancer, "haproxy": HaproxyBalancer}
 
@@ -121,8 +123,8 @@ def start_ingest_nodes(directory: Path, count: int, free_cores: list[int]) -> No
 
 @contextlib.contextmanager
 def open_store(name: str, directory: Path) -> Iterator[str]:
-    if name == "discard":
-        with run_discarding_store() as uri:
+    if name != "minio":
+        with run_discarding_store(CLOUD_LATENCY_SECONDS if name == "discard-late" else 0) as uri:
             yield uri
     else:
         with run_minio(directory) as server:
@@ -192,8 +194,8 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
     )
     for second in range(1, arguments.seconds + 1):
         if arguments.double and second == arguments.seconds // 2 + 1:
-            doubling = multiprocessing.Process(target=double_nodes, args=(directory, ingest_cores, balancer))
-            doubling.start()
+            doubling = stack.enter_context(ThreadPoolExecutor(1))
+            stack.callback(doubling.submit(double_nodes, directory, ingest_cores, balancer).result)
         time.sleep(max(0, start_time + second - time.monotonic()))
         totals.append(accepted_bytes.value)
     cpu_by_label = measure.sum_cpu_by_label(labels, cpu_seconds)
@@ -242,7 +244,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[2, 8])
     parser.add_argument("--double", action="store_true")
     parser.add_argument("--seconds", type=int, default=60)
-    parser.add_argument("--store", choices=("discard", "minio"), default="discard")
+    parser.add_argument("--store", choices=("discard", "discard-late", "minio"), default="discard")
     parser.add_argument("--balancer", choices=BALANCER_TYPES, default="nginx")
     parser.add_argument("--rank", type=int, default=310, help="the adapter has 135,168 bytes for each rank")
     parser.add_argument("--shards", type=int, default=3, help="one shard cannot keep eight nodes busy")

@@ -7,6 +7,7 @@ runs this module as a program, with the control socket as stdin.
 import asyncio
 import contextlib
 import ctypes
+import dataclasses
 import gc
 import logging
 import os
@@ -51,6 +52,8 @@ from egressgate.transport.timing import WORKER_CHECK_INTERVAL_SECONDS
 from egressgate.transport.tls import ReloadableContext, create_client_context, create_server_context
 
 LIMITS = ServerLimits(max_buffered_bytes=256 << 20, max_unsent_bytes=128 << 20)
+# At a worker's full rate, this lasts a write to a cloud's object store, and a call to a replica.
+INGEST_NODE_LIMITS = dataclasses.replace(LIMITS, max_unanswered_bytes=64 << 20)
 MAX_THREAD_COUNT = 2
 # Each connection brings a handshake, which delays the requests on the others.
 MAX_INSTRUCTIONS_PER_ITERATION = 8
@@ -140,7 +143,8 @@ class _WorkerRuntime:
         )
         self.service = setup.create_service(environment)
         dispatcher = _PathDispatcher(self.service, relay, setup.state_routes)
-        self.server = HttpServer(dispatcher.scheduler, LIMITS, dispatcher)
+        limits = LIMITS if isinstance(config, ReplicaConfig) else INGEST_NODE_LIMITS
+        self.server = HttpServer(dispatcher.scheduler, limits, dispatcher)
         self._context.on_authority_removed = self.server.retire_connections
 
     def read_instructions(self) -> None:

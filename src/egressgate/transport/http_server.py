@@ -45,7 +45,7 @@ from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS, STALLED_UPLOAD_SECONDS
 from egressgate.transport.tls import get_peer_identity, is_distrusted
 from egressgate.transport.tls_transport import TlsTransport
-from egressgate.transport.upload_admission import UploadAdmission
+from egressgate.transport.upload_admission import MAX_UNANSWERED_BYTES, UploadAdmission
 
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
@@ -68,6 +68,7 @@ class ServerLimits:
     request_timeout_seconds: float = 120  # From the first byte of a request to its last.
     # A certificate is verified in the handshake only, so this bounds its use after it expires.
     max_authenticated_seconds: float = 86_400
+    max_unanswered_bytes: int = MAX_UNANSWERED_BYTES  # Of uploads.
 
 
 DEFAULT_LIMITS = ServerLimits()
@@ -90,7 +91,7 @@ class HttpServer:
         self.buffered_bytes = 0
         self.unsent_replies = UnsentReplies(limits.max_unsent_bytes)
         self.request_count = 0
-        self.uploads = UploadAdmission(limits.max_buffered_bytes // 2)
+        self.uploads = UploadAdmission(limits.max_buffered_bytes // 2, limits.max_unanswered_bytes)
         self.overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.

@@ -52,12 +52,13 @@ class UploadAdmission:
     senders exclude fast ones.
     """
 
-    def __init__(self, max_held_bytes: int) -> None:
+    def __init__(self, max_held_bytes: int, max_unanswered_bytes: int = MAX_UNANSWERED_BYTES) -> None:
         self.waiting: OrderedDict[Upload, None] = OrderedDict()  # For their first turn; oldest first.
         self.paused: OrderedDict[Upload, None] = OrderedDict()  # For a reservation; oldest first.
         self.answer_time = -math.inf  # Of the last complete body.
         self.progress_time = -math.inf  # The same, or when a body last completed or found the server idle.
         self._max_held_bytes = max_held_bytes
+        self._max_unanswered_bytes = max_unanswered_bytes
         self._loop = asyncio.get_running_loop()
         self._bodies: dict[Upload, _Body] = {}
         self._held_bytes = self._unanswered_bytes = self._iteration_bytes = self._reservation_count = 0
@@ -145,7 +146,7 @@ class UploadAdmission:
     def _has_capacity(self) -> bool:
         return (
             self._iteration_bytes < MAX_BYTES_PER_ITERATION
-            and self._unanswered_bytes < MAX_UNANSWERED_BYTES
+            and self._unanswered_bytes < self._max_unanswered_bytes
             and not self.paused
         )
 

@@ -297,3 +297,32 @@ def test_page_with_status_200_is_an_outage_and_no_failed_verification(
                 await CLIENTS["unsigned"](addresses.http)
 
     uvloop.run(run_call())
+
+
+def test_replicas_behind_a_public_url_start_at_different_addresses(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def send_requests() -> None:
+        answer = encode_error(OverloadedError("busy", 1))
+        async with serve_addresses(organisation, monkeypatch, answer, answer, answer) as addresses:
+            for member_id in (0, 1, 2, 0, 1, 2):
+                url = f"https://{HOST}/shard-0-{member_id}"
+                await addresses.http.send_request(url, Request("POST", "/"), WAIT_TIMEOUT_SECONDS)
+            assert addresses.request_counts == [2, 2, 2]
+
+    uvloop.run(send_requests())
+
+
+def test_clients_spread_over_the_addresses_of_the_preferred_family(monkeypatch: pytest.MonkeyPatch) -> None:
+    preferred = [(socket.AF_INET6, (f"2001:db8::{index}", 443)) for index in range(3)]
+
+    def look_up_host(host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:
+        if flags:
+            raise socket.gaierror("not numeric")
+        return [preferred[0], (socket.AF_INET, ("192.0.2.1", 443)), *preferred[1:]]
+
+    async def list_first_addresses() -> set[resolver.SocketAddress]:
+        return {(await resolver.Resolver().resolve_host(HOST, 443, rotation=0))[0] for _ in range(200)}
+
+    monkeypatch.setattr(resolver, "look_up_host", look_up_host)
+    assert uvloop.run(list_first_addresses()) == set(preferred)
