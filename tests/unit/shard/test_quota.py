@@ -8,9 +8,9 @@ from unittest import mock
 import pytest
 
 from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.fleet_report import FleetReport
 from egressgate.aggregator.versions import merge_releases
 from egressgate.api.vendor import READ_MIRRORED_LOGS, SitesRequest
-from egressgate.cli import fleet
 from egressgate.errors import UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan, Pause, Withdraw
@@ -151,9 +151,10 @@ async def test_fleet_status_and_metrics_report_a_refusal(vendor: SimulatedVendor
     for expected_state in ("missing", "behind"):
         sites = await fetch_fleet_status(vendor.session, START_DATE + datetime.timedelta(days=1))
         assert sites[0].state == expected_state
-        (cause,) = fleet._list_delay_causes(sites)
+        report = FleetReport(0, START_DATE, sites, [])
+        (cause,) = report.list_delay_causes()
         assert cause.endswith("the vendor must enlarge it")
-        assert fleet._describe_incomplete_site(sites[0]).endswith("the vendor must enlarge it.")
+        assert report.list_notes(sites[0])[0].endswith("the vendor must enlarge it.")
         await vendor.witness_log(vendor.sites[0])
     for host in vendor.shards[0]:
         host.drive.capacity_bytes = 2**20
