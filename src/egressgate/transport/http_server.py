@@ -45,7 +45,7 @@ from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS, STALLED_UPLOAD_SECONDS
 from egressgate.transport.tls import get_peer_identity, is_distrusted
 from egressgate.transport.tls_transport import TlsTransport
-from egressgate.transport.upload_admission import MAX_UNANSWERED_BYTES, UploadAdmission
+from egressgate.transport.upload_admission import UploadAdmission
 
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
@@ -68,7 +68,7 @@ class ServerLimits:
     request_timeout_seconds: float = 120  # From the first byte of a request to its last.
     # A certificate is verified in the handshake only, so this bounds its use after it expires.
     max_authenticated_seconds: float = 86_400
-    max_unanswered_bytes: int = MAX_UNANSWERED_BYTES  # Of uploads.
+    max_unanswered_bytes: int | None = None  # Of uploads. Default: that of `upload_admission`.
 
 
 DEFAULT_LIMITS = ServerLimits()

@@ -52,7 +52,7 @@ class UploadAdmission:
     senders exclude fast ones.
     """
 
-    def __init__(self, max_held_bytes: int, max_unanswered_bytes: int = MAX_UNANSWERED_BYTES) -> None:
+    def __init__(self, max_held_bytes: int, max_unanswered_bytes: int | None = None) -> None:
         self.waiting: OrderedDict[Upload, None] = OrderedDict()  # For their first turn; oldest first.
         self.paused: OrderedDict[Upload, None] = OrderedDict()  # For a reservation; oldest first.
         self.answer_time = -math.inf  # Of the last complete body.
@@ -146,7 +146,7 @@ class UploadAdmission:
     def _has_capacity(self) -> bool:
         return (
             self._iteration_bytes < MAX_BYTES_PER_ITERATION
-            and self._unanswered_bytes < self._max_unanswered_bytes
+            and self._unanswered_bytes < (self._max_unanswered_bytes or MAX_UNANSWERED_BYTES)
             and not self.paused
         )
 
