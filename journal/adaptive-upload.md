@@ -118,3 +118,44 @@ The test seldom showed this, probably because its earlier faults move the gate t
 
 A request behind a proxy now counts as moving only for the time of its bytes at `MIN_CHUNK_BYTES_PER_SECOND`, and uploads avoid for a minute the replica that the last one left.
 With both changes, eight of eight runs passed, and the longest wait was 2.8 s. They were not measured apart, and the night was not measured again. A body of over 310 kB still gets 6 s.
+
+## A second review, with traces of each request
+
+These runs shared a machine with a load average of 20 to 140. [Another entry](upload-pacing.md) has the start of an upload, and the power loss.
+
+**The stall test's waits of up to 4.3 s** came from a replica that was cut off from its peers, or had 32 kB/s to them. Its worker promised the gate 2 s for a wait that could not succeed, and then acknowledged the range without a majority.
+So the gate saw no stall, and gave the same replica its next files. Heartbeats now last only while peers accept ranges. A range gets its trial after the time of its bytes, or after 0.5 s once another call has left its replica.
+The longest wait of 12 runs fell from 3.2 s, on a quieter machine, to 2.4 s. Without the last rule it was 3.7 s in 16 runs.
+
+The review of the previous section's change found two faults. A replica that an upload had left ranked behind one that had failed. And an adapter behind a proxy still waited 6 s for a hung disk; one heartbeat now shows that the body has arrived.
+
+**A proxy that stalls large bodies** now counts like one that resets them, from the first range that never arrived. An adapter took 2.1 s and two copies in the first two nights, and 0.13 s and one in the third.
+
+**Slow forwarding:** 16 sites send 8 MiB each to four shards, whose machines have 100 Mbit/s for gates and 50 for peers.
+
+| Change | Copies from the gates, one run for each figure |
+| --- | --- |
+| Before | 1.41 |
+| A range waits for its forward for 5 s without progress, instead of 1 s | 1.14 |
+| It waits without a limit | 1.38, 1.11 |
+| It waits for 5 s, and a replica refuses no probe while it still forwards that file | 1.09, 1.09 |
+
+If each peer had accepted other ranges first, no majority had the file, and the refusal sent the gate to a peer that lacked most of it. The remaining 9% are trials, and probes during a copy that is slower than the timers assume.
+
+**A quarter of the packets lost,** the fifth case:
+
+| Change, one run for each figure | Copies on the vendor's links | On the peers' ports; the least is 2 | Last site, s |
+| --- | --- | --- | --- |
+| 0.6.0, from above | 1.04 | | 49.0 |
+| A replica waits for its source's list of forwards, and the changes above | 1.14, 1.15, 1.16 | 2.32, 2.35, 2.35 | 86, 79, 75 |
+| Any packet proves a bulk connection alive; not kept | 1.16 | 2.36 | 68 |
+| **A closed bulk connection discards its unsent bytes, and a late range gets further trials** | 1.05 | 2.05 | 46.8 |
+
+**Wrong guess:** the copies of files that were being forwarded. They were 0.07 to 0.11 before and after. The cause was that 9% of the forwards moved to a new connection, while the kernel went on delivering the first copy.
+The late sites had one range that trickled at 12 kB/s, and whose only trial had been as slow.
+
+**Fewer requests.** A file of 16 MB took 22, on four connections. With two connections it takes 11, and side by side the shard stored 56 to 64 MB for each CPU second, against 43 to 54.
+At 250 ms that took up to 1.25 times as long as plain TCP, so a distant path keeps four. Any upload goes on with two once a request takes half a second, which gives an object store parts of 5 MiB. That was not timed on a store.
+
+**The backlog's 1.41 s** leave no slack. In a trace of 1.8 s, 0.27 s passed before the first chunk, and 0.43 s until the requests had their full size. The remaining 100 MB then flowed at 780 Mbit/s, because each request is read, hashed and journalled for 30 to 60 ms, and answered 50 ms after its last byte.
+With a full link from the end of TCP's slow start, the sum would be 1.39 s. A larger first window would exceed a proxy's timeout on a slow link, and more in flight would cost a reset over a quarter of the upload.

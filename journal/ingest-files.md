@@ -83,6 +83,23 @@ An empty replica refilled 222 MiB of adapters in 1.3 to 1.6 s, against 2.7 to 3.
 
 ## Left as it is
 
-A peer that does not answer within 0.5 s counts as forwarding nothing, so that a dead one delays no copy for long. With 25% packet loss between replicas, about 5% of their bytes were therefore probably sent twice ([adaptive-upload](adaptive-upload.md)).
+A peer other than the source that answers 0.5 s after twice the source's time counts as forwarding nothing, so that a dead one delays no copy for long. With 25% packet loss between replicas, about 4% of their bytes are still sent twice.
 
 A probe lists the chunks that a peer is still forwarding, unless a copy of the whole file is advancing. Waiting for them would save some bytes after a gate changes replicas, but would tie that gate to the slow replica that it has just left.
+
+## A third round of profiles
+
+At 1 MB, a site cost the state processes 10.5 ms and the workers 14 ms, where the target allows 21.7 in all. Both profiles are flat.
+The state process's largest part is the replay of 40 entries on each replica, at 15%, and no other function has over 5%. The workers spend 30% in the kernel, 24% in OpenSSL and 14% in copies.
+
+| Change; side by side on a busy machine, two rounds each after the first | Files of 1 MB, MB for each CPU second | Files of 16 MB |
+| --- | --- | --- |
+| None | 38, 38 | 48, 54 |
+| Higher thresholds for `malloc`; not kept | 37, 38 | 52, 50 |
+| A low-water mark on the connections between workers; not kept | | 46, 51 |
+| [Half as many requests](adaptive-upload.md#a-second-review-with-traces-of-each-request) | | 60, 64 |
+
+Two of a file's five rounds between replicas could go, for an estimated 5%, but only by putting cached state into a trust decision. The night does not wait for this CPU time.
+
+**The small release** waited 0.3 to 0.5 s for its `/v1/deliver`, in the state process's queue behind 340 nights of the same size class. Its witnesses answered within 0.06 s.
+Bodies under 4 KiB now have their own queue. Beside 200 sites, the slowest release took 0.19 and 0.20 s, against 0.39 and 0.24. It still waits for each busy process's current batch, on two replicas.

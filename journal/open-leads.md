@@ -27,7 +27,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Part | Lead |
 | --- | --- |
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. The cause is unproven |
-| Uploads | A proxy that silently stalls large bodies cost 31 s and about five copies. While forwarding is slow, gates repeat 6 to 12% of their bytes after a probe |
+| Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Pacing was not tried beside other traffic that keeps a queue full, or without BBR. One merge took 20 s while a shard replica refused its peers' connections |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
 | Gate | OpenDP's variable time is now part of the latency that the vendor sees |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |

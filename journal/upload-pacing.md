@@ -1,0 +1,61 @@
+# Pacing the start of an upload
+
+**Problem.** The adapter night's p99 was 1.7 times its roofline, and the uplinks offered 1.13 to 1.16 copies. The vendor's machines were a third busy, so the cause was on the links.
+
+**The questions for separate machines:** do the gains of the experiment below hold with real gates, on twenty shares of the vendor's link, and what delays the last sites after a power loss?
+
+## The cause
+
+Each gate logged its requests with the kernel's counters. The last sites had 4 Mbit/s and 250 ms, and two losses:
+
+1. BBR's start-up ignores delay and loss. All sites start within a second, and overflow the vendor's queue of 50 ms. One lost packet of a distant site's entries then costs 0.4 to 1 s.
+2. The same start-up overflows the site's own queue. Such a site retransmitted 140 to 195 kB, and its upload took up to 4.5 s, where 3.0 s are possible.
+
+## Options
+
+A script sent 10 kB and then 1.09 MB on plain sockets, over a quarter of the night's links and 250 Mbit/s, from the night's start times. It set `SO_MAX_PACING_RATE` every 50 ms.
+A queue is a smoothed round trip that exceeds the least by the stated time. Each row has 6 to 12 runs on a busy machine.
+
+| Limit | The last site, s | Copies offered |
+| --- | --- | --- |
+| None | 5.5 to 7.0 | 1.09 to 1.11 |
+| Always 480 kB/s | 5.7 to 5.8 | 1.10 to 1.11 |
+| Always 400 kB/s, the fair share, which no gate knows | 5.4 to 5.7 | 1.05 |
+| 480 kB/s during a queue of 15 ms | 5.2 to 6.4 | 1.05 to 1.07 |
+| The delivery rate during that queue, and at least 125 kB/s | 6.3 to 8.2 | 1.04 |
+| 0.9 of it, at least 250 kB/s, and a tenth more in each interval without a queue | 6.2 to 6.9 | 1.03 |
+| **The same for a queue of 30 ms, during the first 3 s** | 5.0 to 6.1 | 1.04 to 1.05 |
+| 0.7 to 0.95 of it, with queues and factors that grow with the round trip | 5.0 to 7.7 | 1.03 to 1.06 |
+
+With 15 ms, distant sites yield too, and cannot catch up. With 30 ms, near sites see the queue first and yield alone.
+The limit ends after 3 s, because other traffic can keep a queue full, and a flow that yields to delay then starves. That bounds the cost on such a path: an adapter takes at most 3 s longer.
+
+| Twelve sites on the worst link alone | Seconds | Copies |
+| --- | --- | --- |
+| No limit | 3.23 | 1.22 |
+| The rate of cumulative acknowledgements | 3.45 | 1.14 |
+| **The rate of delivered segments** | 3.00 | 1.12 |
+| That, and never over twice that rate | 3.04 | 1.08 |
+
+The first version was slower than none there. A cumulative acknowledgement jumps after a retransmission, so the limit tripled, and the burst lost the last packets. The last row tied on the shared link, and was left out.
+
+On separate machines, with the first version switched on and off between nights of one fleet:
+
+| Nights | Median, s | p99, s | Copies offered |
+| --- | --- | --- | --- |
+| Off | 3.2, 3.3 | 5.93, 6.14 | 1.16, 1.16 |
+| On | 3.8, 3.5, 3.6 | 5.66, 5.48, 5.37 | 1.08, 1.08, 1.08 |
+| 0.7 of the rate for a queue of 15 ms | 3.9 | 5.42, with a maximum of 6.7 | 1.06 |
+
+The median site pays 0.3 s. A large upload alone was unchanged at 100 and 1,000 Mbit/s. A limit that the vendor announces was not built: it knows neither its link's capacity nor which sites share a bottleneck.
+
+## After a power loss
+
+A silent range waited for up to 3 s beyond its connection's timeout, and its repeat closed the open connection to the second replica. It now waits for 0.5 s, and uses that connection, because a firewall forgets only idle ones.
+A shorter wait repeats bytes on a congested link, so a range of which a fifth has been retransmitted still waits for 6 s.
+
+That evidence was wrong three times, and each error gave a p99 of about 11 s, or a last site as late:
+
+- It counted the retransmissions to the dead machine. It now ends with the last acknowledgement.
+- It lasted for a minute, so one overflow in the start-up marked the link. It now applies only while it holds.
+- One lost first flight was over a fifth, and the call then slept through the link's recovery. It now needs a fifth of a chunk, and the call reads it twice a second.
