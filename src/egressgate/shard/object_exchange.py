@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 class PartAcceptance(NamedTuple):
     missing: list[int] | None  # The chunks that no accepted object has. None if the grant has ended.
-    is_refused: bool = False  # The file is erased, or other objects have the chunks.
+    is_refused: bool = False  # The file is erased, other objects have the chunks, or the quota is used.
     is_on_majority: bool = False
 
 
@@ -63,7 +63,7 @@ class ObjectExchanger:
             return None
         return WriteGrant(logged.key, logged.position, logged.file, 0, ObjectTarget(marker_key, label))
 
-    async def accept_part(self, written: WrittenRange) -> PartAcceptance:
+    async def accept_part(self, written: WrittenRange, *, has_quota: bool) -> PartAcceptance:
         """It can be repeated, also at another replica. A worker deletes its object only after a refusal."""
         grant, part = written.grant, written.part
         if part is None or grant.objects is None:
@@ -78,10 +78,10 @@ class ObjectExchanger:
                 return PartAcceptance(None, self._files.is_leaf_erased(grant.key, grant.position))
         registry = self._files.open_objects(grant.key)
         with convert_disk_error():
-            is_admitted = await registry.admit_part(grant.file, part)
+            is_admitted = await registry.admit_part(grant.file, part, has_quota)
             is_on_majority = await self._exchange_with_majority(logged)
             # A peer may know that the object which seemed to have these chunks is lost.
-            if not is_admitted and (is_admitted := await registry.admit_part(grant.file, part)):
+            if not is_admitted and (is_admitted := await registry.admit_part(grant.file, part, has_quota)):
                 is_on_majority = await self._exchange_with_majority(logged)
         # Without a majority, two replicas could each refuse the object that the other one counts.
         is_refused = is_on_majority and not is_admitted

@@ -1,13 +1,15 @@
 """The keys of a shard's objects, below its `payload_uri`.
 
     SHARD/replicas/ID                                                       a replica's marker
+    SHARD/write-check                                                       a test after a failure
     SHARD/payloads-LOG/FIRST_LAST/GENERATION-INDEX-FILE/START-END-NONCE     chunks of a payload file
 
 LOG is a digest of the log's origin, FIRST and LAST are the release's windows, and FILE is `PayloadFile.name`.
-A key determines its bytes, so a repeated write changes nothing.
+A key determines its bytes, and is written only once.
 """
 
 import datetime
+import random
 import re
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -29,7 +31,7 @@ class ObjectPart(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fa
 
     start: int
     end: int
-    nonce: int  # Random for each write of a worker, so that the worker can delete only its own object.
+    nonce: int  # Random for each write, so that a writer can neither replace nor delete another's object.
     leaf_label: str
 
     @property
@@ -51,6 +53,10 @@ class ParsedKey(NamedTuple):
 def build_leaf_label(generation: int, leaf_index: int, windows: Windows | None) -> str:
     prefix = _NO_WINDOWS if windows is None else f"{windows[0] or ''}_{windows[1]}"
     return f"{prefix}/{generation}-{leaf_index}"
+
+
+def draw_part(chunks: range, leaf_label: str, random_source: random.Random) -> ObjectPart:
+    return ObjectPart(chunks.start, chunks.stop, random_source.getrandbits(64), leaf_label)
 
 
 def parse_key(directory: str, key: str) -> ParsedKey | None:

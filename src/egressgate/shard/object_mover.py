@@ -3,20 +3,20 @@
 import asyncio
 import contextlib
 import logging
+import random
 
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.limits import MAX_DELIVERY_CHUNK_COUNT
 from egressgate.shard.file_writes import convert_disk_error
 from egressgate.shard.object_exchange import ObjectExchanger
-from egressgate.shard.object_keys import ObjectPart
+from egressgate.shard.object_keys import draw_part
 from egressgate.shard.object_registry import list_uncovered_chunks
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.repair import REPAIR_INTERVAL_SECONDS
 from egressgate.shard.segments import LoggedFile
 from egressgate.shard.store_marker import StoreMarker
+from egressgate.shard.timing import MOVE_DELAY_SECONDS
 from egressgate.storage.interfaces import ObjectClient, ObjectStoreError
-
-_SHARED_NONCE = 0  # Replicas that move a file at the same time write the same objects.
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,12 @@ class ObjectMover:
         marker: StoreMarker,
         exchanger: ObjectExchanger,
         write_lock: asyncio.Lock,
+        member_id: int,
+        random_source: random.Random,
     ) -> None:
+        self._member_id = member_id
+        self._random = random_source
+        self._due_times: dict[LoggedFile, float] = {}
         self._quorum = quorum
         self._files = quorum.store.files
         self._client = client
@@ -54,7 +59,19 @@ class ObjectMover:
             await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
 
     async def _move_files(self) -> None:
-        for logged in list(self._files.unmoved_files):
+        """No key is written twice, so replicas that move one file at the same time each store a copy.
+
+        Therefore each file has an order of the replicas, and each replica moves its files in a random order.
+        """
+        now, files = asyncio.get_running_loop().time(), list(self._files.unmoved_files)
+        self._due_times = {
+            logged: self._due_times.get(logged, now + MOVE_DELAY_SECONDS * self._rank_replica(logged))
+            for logged in files
+        }
+        for logged in sorted(self._random.sample(files, len(files)), key=self._rank_replica):
+            is_moved = self._files.open_objects(logged.key).has_manifest(logged.file.name)
+            if now < self._due_times[logged] and not is_moved:
+                continue
             try:
                 with convert_disk_error(), contextlib.suppress(NotFoundError):  # A repair replaces it.
                     await self._move_file(logged)
@@ -64,6 +81,9 @@ class ObjectMover:
                 continue
             if not self._files.open_objects(logged.key).needs_move(logged.file):
                 self._files.unmoved_files.pop(logged, None)
+
+    def _rank_replica(self, logged: LoggedFile) -> int:
+        return (int(logged.file.name, 16) + self._member_id) % (1 + len(self._quorum.group.peers))
 
     async def _move_file(self, logged: LoggedFile) -> None:
         """A crash leaves the file on the disk, and the next process repeats these steps."""
@@ -84,9 +104,13 @@ class ObjectMover:
             async with self._write_lock:
                 if (label := self._exchanger.find_leaf_label(logged)) is None:
                     return
-                part = ObjectPart(chunks.start, chunks.stop, _SHARED_NONCE, label)
-                await self._client.put_object(part.build_key(registry.directory_name, file.name), data)
+                part = draw_part(chunks, label, self._random)
+                await self._client.put_object(key := part.build_key(registry.directory_name, file.name), data)
+            if bytes(await self._client.read_object(key) or b"") != data:
+                await self._client.delete_object(key)  # Each repetition would leave another.
+                return
             await registry.record_intact_part(file, part, versions)
+            await self._exchanger.exchange_with_peers(logged)
         # 3. This may be the last copy, so read the objects before it is deleted.
         if await registry.check_objects(file):
             await self._exchanger.exchange_with_peers(logged)

@@ -1,5 +1,6 @@
 """A worker's half of the payload store in an object store. Each written range becomes one object."""
 
+import asyncio
 import contextlib
 import random
 
@@ -7,10 +8,14 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard.disk_store import compute_directory_name
 from egressgate.shard.object_hedging import RequestHedger
-from egressgate.shard.object_keys import ObjectPart, select_parts
+from egressgate.shard.object_keys import ObjectPart, draw_part, select_parts
 from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
+from egressgate.shard.timing import STORE_RETRY_SECONDS
 from egressgate.storage.interfaces import ObjectClient, ObjectStoreError
 from egressgate.transport.concurrency import gather_results
+from egressgate.transport.timing import draw_backoff_seconds
+
+MAX_PUT_COUNT = 5  # Of one range, apart from hedges. The gate then repeats the range.
 
 
 class ObjectRangeStore:
@@ -32,13 +37,21 @@ class ObjectRangeStore:
         end = grant.file.find_chunks(start, len(data)).stop
 
         async def put_part() -> ObjectPart:
-            part = ObjectPart(start, end, self._random.randrange(1, 2**64), target.leaf_label)
+            part = draw_part(range(start, end), target.leaf_label, self._random)
             await self._client.put_object(_build_key(grant, part), data)
             return part
 
         # The key selects the store's machines, so each attempt has its own. The losers are cancelled, but not
         # deleted: a replica's search may have counted one, for which the winner is then refused.
-        return await self._hedger.run_request(put_part)
+        loop, failure_count = asyncio.get_running_loop(), 0
+        retry_end_time = loop.time() + STORE_RETRY_SECONDS
+        while True:
+            try:
+                return await self._hedger.run_request(put_part)
+            except ObjectStoreError:
+                if (failure_count := failure_count + 1) == MAX_PUT_COUNT or loop.time() >= retry_end_time:
+                    raise
+            await asyncio.sleep(draw_backoff_seconds(failure_count, self._random))
 
     async def delete_part(self, grant: WriteGrant, part: ObjectPart) -> None:
         with contextlib.suppress(ObjectStoreError):  # The erasure of its windows lists it.

@@ -16,6 +16,7 @@ import msgspec
 
 from egressgate.errors import CorruptStateError, NotFoundError, VerificationError
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.node.environment import Environment
 from egressgate.node.payload_store import PARTIAL_SUFFIX, NoSpaceError, UnreadableFileError, WriteFailure
 from egressgate.shard.disk_store import DiskUploadRegistry
@@ -66,6 +67,8 @@ class ObjectRegistry(DiskUploadRegistry):
         self._client = client
         self._marker = marker
         self._unsaved_versions: dict[str, Versions] = {}  # By file name. They include any manifest's.
+        self._repeated_counts: dict[str, int] = {}  # By file name: the chunks that are stored once more.
+        self._has_read_manifests = False
 
     def has_file(self, file: PayloadFile) -> bool:
         return self.has_manifest(file.name) or self.has_disk_file(file)
@@ -88,14 +91,23 @@ class ObjectRegistry(DiskUploadRegistry):
         manifest_names = (name for name, suffix, _ in names if suffix)
         return sorted({*super().list_names(), *manifest_names, *self._unsaved_versions})
 
+    def count_repeated_bytes(self) -> int:
+        """It omits the manifests that this process has not read."""
+        return CHUNK_SIZE_BYTES * sum(self._repeated_counts.values())
+
+    async def read_manifests_once(self) -> None:
+        for name in () if self._has_read_manifests else self.list_names():
+            await self.read_versions(name)
+        self._has_read_manifests = True
+
     async def read_versions(self, name: str) -> Versions:
         async with self._get_lock(name):
             return await self._load_versions(name)
 
-    async def admit_part(self, file: PayloadFile, part: ObjectPart) -> bool:
+    async def admit_part(self, file: PayloadFile, part: ObjectPart, has_quota: bool) -> bool:
         """Count a worker's object if it adds a chunk. The next `merge_versions` makes that durable.
 
-        It may also repeat chunks, until the file's objects have twice its size. That bounds a site's bytes.
+        It may also repeat chunks, until the file's objects have twice its size. The quota counts them.
         """
         async with self._get_lock(name := file.name):
             if part in (versions := await self._load_versions(name)):
@@ -103,7 +115,8 @@ class ObjectRegistry(DiskUploadRegistry):
             new_chunks = set(part.chunks).intersection(list_uncovered_chunks(versions, file.chunk_count))
             stored_count = sum(len(each.chunks) for each in (part, *list_intact_parts(versions)))
             is_within_limit = len(new_chunks) == len(part.chunks) or stored_count <= 2 * file.chunk_count
-            if is_admitted := bool(new_chunks) and is_within_limit and name not in self.erased_names:
+            is_needed = bool(new_chunks) and name not in self.erased_names
+            if is_admitted := is_needed and is_within_limit and has_quota:
                 self._unsaved_versions[name] = versions | {part: 0}
             return is_admitted
 
@@ -161,6 +174,7 @@ class ObjectRegistry(DiskUploadRegistry):
             versions = self._unsaved_versions[name] = versions | changes
         if name not in self._unsaved_versions:
             return versions
+        self._record_repeats(name, versions)
         if not list_uncovered_chunks(versions, chunk_count):
             await self._write_manifest(name, versions)
             del self._unsaved_versions[name]
@@ -176,9 +190,17 @@ class ObjectRegistry(DiskUploadRegistry):
         if (size_bytes := self._directory.get_size_bytes(name + MANIFEST_SUFFIX)) is None:
             return {}
         with contextlib.suppress(CorruptStateError):
-            return decode_manifest(await self._read_range(name + MANIFEST_SUFFIX, 0, size_bytes) or b"")
+            versions = decode_manifest(await self._read_range(name + MANIFEST_SUFFIX, 0, size_bytes) or b"")
+            self._record_repeats(name, versions)
+            return versions
         self._delete_manifest(name)  # A peer or the store's listing has the parts.
         return {}
+
+    def _record_repeats(self, name: str, versions: Versions) -> None:
+        chunks = [index for part in list_intact_parts(versions) for index in part.chunks]
+        self._repeated_counts.pop(name, None)
+        if repeated_count := len(chunks) - len(set(chunks)):
+            self._repeated_counts[name] = repeated_count
 
     async def _write_manifest(self, name: str, versions: Versions) -> None:
         data, manifest_name = seal(msgspec.msgpack.encode(list(versions.items()))), name + MANIFEST_SUFFIX
@@ -248,6 +270,7 @@ class ObjectRegistry(DiskUploadRegistry):
     def _delete_file(self, name: str) -> None:
         """It deletes no object. `ObjectRemover` decides that for itself."""
         self._unsaved_versions.pop(name, None)
+        self._repeated_counts.pop(name, None)
         self._directory.delete_file(name + MANIFEST_SUFFIX)
         self._directory.delete_file(name + MANIFEST_SUFFIX + PARTIAL_SUFFIX)
         super()._delete_file(name)

@@ -21,6 +21,7 @@ DEFAULT_SITE_QUOTA_MIB = 32 * 1024  # Ten years of the largest plan.
 # One site therefore leaves a ninth of the space that it could use to the others, however small the disk is.
 MAX_STORED_TO_FREE_RATIO = 8
 MAX_COPIED_TO_FREE_RATIO = 2 * MAX_STORED_TO_FREE_RATIO
+_MAX_COPY_COUNT = 16  # Of a chunk in an object store. Each of five replicas may admit three at the same time.
 _BEFORE_FIRST_POSITION: Position = (0, -1)
 
 logger = logging.getLogger(__name__)
@@ -73,6 +74,12 @@ class SiteQuota:
         self._file_refusals.pop(key, None)
         if not (files := self._quorum.store.files).has_object_store:
             files.add_reservation(key, position)
+
+    async def load_repeated_bytes(self, key: str, position: Position) -> None:
+        """With an object store. Only a site near its quota is worth the reading of its manifests."""
+        if _MAX_COPY_COUNT * self._count_site_bytes(key, position) > self._quota_mib * 2**20:
+            await self._quorum.store.files.open_objects(key).read_manifests_once()
+            self._quorum.log.require_loaded()
 
     def reserve_copy(self, key: str, position: Position) -> None:
         """Like `reserve_upload`, for the files that a peer has accepted."""
@@ -151,7 +158,10 @@ class SiteQuota:
         snapshot = (store := self._quorum.store).get_snapshot(key)
         if not snapshot.list_site_mirrors():
             return 0
-        return snapshot.count_stored_bytes() + store.files.count_charged_bytes(key, position)
+        repeated_bytes = (
+            store.files.open_objects(key).count_repeated_bytes() if store.files.has_object_store else 0
+        )
+        return snapshot.count_stored_bytes() + store.files.count_charged_bytes(key, position) + repeated_bytes
 
     def _has_margin(self, key: str, position: Position, free_bytes: int, ratio: int) -> bool:
         """The log counts twice, so that `check_delivery` and `check_copy` still admit every site's leaves."""

@@ -179,7 +179,15 @@ class ShardReplica:
         client, marker = environment.object_client, self.store.files.stores.marker
         if client and marker and (objects := self.file_copier.objects):
             self._object_remover = remover = ObjectRemover(self._quorum, client, marker)
-            self._object_mover = ObjectMover(self._quorum, client, marker, objects, remover.write_lock)
+            self._object_mover = ObjectMover(
+                self._quorum,
+                client,
+                marker,
+                objects,
+                remover.write_lock,
+                settings.member_id,
+                environment.random,
+            )
 
     async def run(self) -> None:
         check_store_setting(self.environment)

@@ -15,6 +15,7 @@ from egressgate.transport.interfaces import Result
 # Its one empty file has the name of the marker. Backups copy it with the directories of payload files.
 MARKER_DIRECTORY_NAME = "payloads-store-marker"
 _KEY_PREFIX = "replicas/"
+_WRITE_CHECK_KEY = "write-check"  # Nothing reads it, so an aborted overwrite may delete it.
 _CONTENT = b"egressgate\n"
 
 
@@ -50,10 +51,12 @@ class StoreMarker:
         await require_marker(self._client, await self.open_key())
 
     async def check_writes(self) -> None:
-        """Raise unless the store takes a small write. Concurrent callers share one."""
-        if self._write_check is None or self._write_check.done():
-            self._write_check = _start_task(self._rewrite_marker())
-        await asyncio.shield(self._write_check)
+        """Raise unless the store takes a small write. One check runs until a caller has its outcome."""
+        check = self._write_check = self._write_check or _start_task(self._write_small_object())
+        await asyncio.wait([check])
+        if self._write_check is check:
+            self._write_check = None
+        check.result()
 
     async def is_store_shared(self, marker_key: str) -> bool:
         """Return whether the replica that has `marker_key` uses this replica's store."""
@@ -64,9 +67,9 @@ class StoreMarker:
             self._found_keys.add(marker_key)
         return True
 
-    async def _rewrite_marker(self) -> None:
+    async def _write_small_object(self) -> None:
         await self.require_presence()
-        await self._client.put_object(await self.open_key(), _CONTENT)
+        await self._client.put_object(_WRITE_CHECK_KEY, _CONTENT)
 
     async def _load_key(self) -> str:
         if not (names := self._directory.list_names()):

@@ -11,9 +11,15 @@ RANGE_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS
 FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 # Of one request to the object store, with its retries. An expiry makes the gate repeat the range.
 STORE_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
+# A request that has waited this long starts a small read, which tells a long transfer from a silent store.
+STORE_PROBE_SECONDS = 1.0
+# Requests fail once the store has answered none for this long after that, or for twice its last latency.
+STORE_SILENCE_SECONDS = 3.0
 STORE_RETRY_SECONDS = 2.0  # The client repeats a failed request for this long, unless the URL says otherwise.
 MIN_STORE_HEDGE_SECONDS = 0.5  # A read or a write gets another attempt after at least this long.
 STORE_EXIT_POLL_SECONDS = 0.001
+# A replica leaves the move of a file for this long to each replica that precedes it for that file.
+MOVE_DELAY_SECONDS = CALL_TIMEOUT_SECONDS
 # Between two removals of a site's erased objects, because a paused worker can write one after the first.
 # Each lists all of the site's objects, so the interval doubles until its next erasure.
 OBJECT_REMOVAL_INTERVAL_SECONDS = 600.0

@@ -107,6 +107,9 @@ class UploadEndpoints:
         if self._store.files.open_store(key).has_file(file):
             self._waste_share.charge_client(key, size_bytes)
             await replica.file_quorum.require_copies(read.snapshot, *position)
+        if self._objects is not None:
+            with hold_reply_until_exit(send_heartbeat):
+                await replica.quota.load_repeated_bytes(key, position)
         replica.quota.reserve_upload(key, position)
         if self._objects is not None:
             with hold_reply_until_exit(send_heartbeat):
@@ -154,7 +157,7 @@ class UploadEndpoints:
         is_cheap = len(upload.body) <= SMALL_BODY_BYTES and not self._waste_share.get_debt_seconds(grant.key)
         return calls.UploadDecision(
             self._sign_reply(upload, response),
-            keeps_grant=bool(missing) and is_cheap,
+            keeps_grant=bool(missing) and is_cheap and not is_refused,
             is_part_refused=is_refused,
         )
 
@@ -167,7 +170,10 @@ class UploadEndpoints:
                 raise UnavailableError("this replica has no payload_uri")
             self._writes.record_write(grant.key)
             with hold_reply(send_heartbeat, CONFIRM_TIMEOUT_SECONDS):
-                return await self._objects.accept_part(written)
+                self._replica.log.require_loaded()
+                await self._replica.quota.load_repeated_bytes(grant.key, grant.position)
+                refusal = self._replica.quota.find_file_refusal(grant.key, grant.position)
+                return await self._objects.accept_part(written, has_quota=refusal is None)
         is_repeated = self._store.files.open_store(grant.key).has_accepted_chunks(
             grant.file, range(written.start, written.end)
         )

@@ -112,7 +112,10 @@ class ObjectClient(Protocol):
     description: str  # For messages.
 
     async def put_object(self, key: str, data: bytes | memoryview) -> None:
-        """Return once the store has confirmed the whole object."""
+        """Send one request, and return once the store has confirmed the whole object.
+
+        No key of data may be written twice. In distributed MinIO, an aborted overwrite deletes the object.
+        """
 
     async def read_object(self, key: str, offsets: slice | None = None) -> memoryview | None:
         """Return None if the object or its bucket is absent."""

@@ -18,7 +18,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.shard import object_remover
 from egressgate.shard.disk_store import compute_directory_name
 from egressgate.shard.object_exchange import ObjectExchanger, PartAcceptance
-from egressgate.shard.object_keys import ObjectPart, parse_key
+from egressgate.shard.object_keys import ObjectPart, build_leaf_label, parse_key
 from egressgate.shard.object_registry import MANIFEST_SUFFIX, ObjectRegistry
 from egressgate.shard.timing import STORE_TIMEOUT_SECONDS
 from tests.simulation.mutation_registry import MutationRegistry
@@ -149,7 +149,7 @@ class StoreSchedule:
         host = self.shard.hosts[member_id]
         has_store = host.object_client is not None
         stated = self.site.list_stated_indexes(await self.site.read_statement(member_id))
-        if stated and has_store and not self._is_moving:  # A mover's late write can repeat an earlier key.
+        if stated and has_store:
             self._counts["statements"] += 1
             kept = [key for key, index in stored.items() if index in stated and key in self.store.objects]
             require(not kept, "statement-before-removal", f"the store has {kept}")
@@ -173,6 +173,11 @@ class StoreSchedule:
             await asyncio.sleep(1)
         else:
             require(False, "P7-not-stored", "a file has no receipt or cannot be read")
+        await asyncio.sleep(10)  # Every replica has removed the erased objects once.
+        for index in self._erased_indexes:  # A worker that was paused until now writes, and then dies.
+            window, file = self.site.payloads[index][0], self._files[index]
+            part = ObjectPart(0, 3, 1, build_leaf_label(0, index, (window, window)))
+            self.store.objects[part.build_key(self._directory, file.name)] = self._get_chunks(index, range(3))
         await asyncio.sleep(REMOVAL_INTERVAL_SECONDS + 10)
         kept = [key for key, index, _ in self._list_parts() if index in self._erased_indexes]
         require(not kept, "erased-object-kept", f"the store has {kept}")
@@ -243,8 +248,8 @@ MUTATIONS = MutationRegistry()
 _accept_part = ObjectExchanger.accept_part
 
 
-async def refuse_every_part(exchanger: ObjectExchanger, written) -> PartAcceptance:
-    acceptance = await _accept_part(exchanger, written)
+async def refuse_every_part(exchanger: ObjectExchanger, written, **options) -> PartAcceptance:
+    acceptance = await _accept_part(exchanger, written, **options)
     await asyncio.sleep(1)
     return acceptance._replace(is_refused=True)
 

@@ -1,7 +1,9 @@
 """The shard's client against MinIO, Azurite and fake-gcs-server."""
 
 import asyncio
+import contextlib
 import socket
+import time
 
 import pytest
 
@@ -9,7 +11,7 @@ from egressgate.errors import InputError
 from egressgate.shard import object_client
 from egressgate.shard.object_client import BucketClient
 from egressgate.storage.interfaces import ObjectStoreError
-from tests.support.object_store import SECRET_KEY, confine_clients
+from tests.support.object_store import SECRET_KEY, StoreResponse, confine_clients, serve_object_store
 from tests.support.store_servers import format_minio_url, run_azurite, run_fake_gcs_server, run_minio
 
 
@@ -71,6 +73,61 @@ def test_read_that_gets_no_reply_is_repeated_on_another_connection():
         return len(connections)
 
     assert asyncio.run(read_object()) >= 2
+
+
+def test_google_store_gets_each_object_in_one_xml_upload(tmp_path):
+    """fake-gcs-server lacks that request. The mock answers it, because it is the same as in S3."""
+
+    async def use_object(client):
+        await client.put_object("site/_2027-01-01/0-1", memoryview(b"chunks"))
+        assert (tmp_path / "bucket/prefix/shard-0/site/_2027-01-01/0-1").read_bytes() == b"chunks"
+        assert await client.read_object("site/_2027-01-01/0-1", slice(1, 3)) == b"hu"
+
+    requests = []
+    with serve_object_store(tmp_path, requests.append) as template:
+        query = template.partition("?")[2].replace("&region=us-east-1", "")
+        asyncio.run(use_object(BucketClient(f"gs://anonymous@bucket/prefix?{query}", "shard-0")))
+    assert [request.method for request in requests if request.body] == ["PUT"]
+
+
+def test_failed_put_is_not_repeated_under_its_key(tmp_path):
+    methods = []
+
+    def refuse_request(request):
+        methods.append(request.method)
+        return StoreResponse(503)
+
+    with serve_object_store(tmp_path, refuse_request) as template, pytest.raises(ObjectStoreError):
+        asyncio.run(BucketClient(template.format("bucket"), "shard-0").put_object("key", b"data"))
+    assert methods.count("PUT") == 1
+
+
+def test_silent_store_is_named_before_the_timeout_of_a_request(monkeypatch):
+    monkeypatch.setattr(object_client, "STORE_TIMEOUT_SECONDS", 30)
+    monkeypatch.setattr(object_client, "STORE_SILENCE_SECONDS", 0.1)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        confine_clients(port := listener.getsockname()[1]),
+    ):
+        client = BucketClient(format_minio_url("bucket", f"127.0.0.1:{port}"), "shard-0")
+        with pytest.raises(ObjectStoreError, match="the payload store s3://bucket answers no request"):
+            asyncio.run(client.read_object("key"))
+
+
+@pytest.mark.parametrize("slow_methods", [{"PUT"}, {"PUT", "GET"}], ids=["long-put", "slow-store"])
+def test_slow_store_takes_a_put(slow_methods, tmp_path, monkeypatch):
+    """If every reply is slow, the client must first learn that latency."""
+
+    async def put_objects(client):
+        for index in range(20):
+            with contextlib.suppress(ObjectStoreError):
+                return await client.put_object(f"key-{index}", b"data")
+        pytest.fail("every put has failed")
+
+    monkeypatch.setattr(object_client, "STORE_SILENCE_SECONDS", 0.2)
+    monkeypatch.setattr(object_client, "STORE_PROBE_SECONDS", 0.1)
+    with serve_object_store(tmp_path, lambda request: time.sleep(request.method in slow_methods)) as template:
+        asyncio.run(put_objects(BucketClient(template.format("bucket"), "shard-0")))
 
 
 def test_absent_bucket_refuses_a_write(server):

@@ -16,6 +16,7 @@ from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS
+from egressgate.storage.interfaces import ObjectStoreError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.simulation.runtime.object_store import FakeObjectClient, FakeObjectStore
@@ -301,3 +302,101 @@ async def test_move_keeps_the_disk_copy_until_the_store_returns_the_file(vendor)
     await wait_until(lambda: not list_holders(vendor, payload))
     assert count_stored_bytes(store) == PAYLOAD_SIZE_BYTES
     assert (await merge_releases(vendor.session, "first")).release_count == 2
+
+
+@simulate_vendor(site_count=1)
+async def test_move_writes_no_key_twice_and_stores_each_file_once(vendor):
+    """In distributed MinIO, an aborted overwrite deletes the object that another request has stored."""
+    for age_days in range(6):
+        await deliver_wide_night(vendor, age_days)
+    await asyncio.sleep(2)
+    with mock.patch.object(
+        FakeObjectClient, "put_object", autospec=True, side_effect=FakeObjectClient.put_object
+    ) as put_object:
+        store = await use_store(vendor)
+        await wait_until(
+            lambda: (
+                not any(host.program.collect_metrics()["shard_unmoved_files"] for host in vendor.shards[0])
+            )
+        )
+        store.fault = "full"
+        site, index = await deliver_entry(vendor, 7)
+        for chunks in (ALL_CHUNKS, range(0)):
+            with pytest.raises(UnavailableError):
+                await send_range(vendor, site, index, chunks)
+    keys = [call.args[1] for call in put_object.call_args_list]
+    assert sorted(keys) == sorted(set(keys))
+    assert count_stored_bytes(store) == 6 * PAYLOAD_SIZE_BYTES
+
+
+@simulate_vendor(site_count=1)
+async def test_failed_put_is_repeated_under_another_key(vendor):
+    await use_store(vendor)
+    site, index = await deliver_entry(vendor)
+    put_object, keys = FakeObjectClient.put_object, set()
+
+    async def fail_first_key(client, key, data):
+        keys.add(key)
+        if len(keys) == 1:
+            raise ObjectStoreError("the payload store fake://bucket has failed: 503")
+        await put_object(client, key, data)
+
+    with mock.patch.object(FakeObjectClient, "put_object", fail_first_key):
+        assert (await send_range(vendor, site, index, ALL_CHUNKS)).indexes == []
+
+
+@simulate_vendor(site_count=1)
+async def test_uploads_resume_after_a_failure_of_a_store_that_stays_slow(vendor):
+    store = await use_store(vendor)
+    site, index = await deliver_entry(vendor)
+    store.fault, run_request = "down", store.run_request
+    with pytest.raises(UnavailableError):
+        await send_range(vendor, site, index, ALL_CHUNKS)
+
+    async def run_slow_request(*arguments):
+        await asyncio.sleep(1.5)
+        return await run_request(*arguments)
+
+    store.fault, store.run_request = None, run_slow_request
+    with pytest.raises(UnavailableError, match="the payload store"):
+        await send_range(vendor, site, index, range(0))
+    await asyncio.sleep(5)
+    assert (await send_range(vendor, site, index, range(0))).indexes == list(ALL_CHUNKS)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+def test_repeated_chunks_count_towards_the_site_quota(is_restarted):
+    @simulate_vendor(site_count=1)
+    async def send_overlapping_ranges(vendor):
+        store = await use_store(vendor)
+        entries = [await deliver_entry(vendor, age_days) for age_days in range(4)]
+        for site, index in entries:  # The workers keep these grants.
+            await send_range(vendor, site, index, range(1))
+        with pytest.raises(UnavailableError, match="site_quota_mib"):
+            for site, index in entries:
+                for chunks in (range(31), ALL_CHUNKS):
+                    await send_range(vendor, site, index, chunks)
+                if is_restarted:
+                    await vendor.start_hosts(vendor.shards[0])
+        assert count_stored_bytes(store) <= 17 * 2**20 + PAYLOAD_SIZE_BYTES
+
+    with mock.patch.object(replica, "DEFAULT_SITE_QUOTA_MIB", 17):
+        send_overlapping_ranges()
+
+
+@simulate_vendor(site_count=1)
+async def test_emptied_replica_serves_entries_while_the_store_is_down_and_then_finishes_its_refill(vendor):
+    """Until it finds its peers' markers, it cannot know that its `payload_uri` names their store."""
+    store = await use_store(vendor)
+    await deliver_wide_night(vendor, 1)
+    store.fault, (emptied, stopped, _) = "down", vendor.shards[0]
+    emptied.restore_backup(EMPTY_BACKUP)
+    emptied.start_process()
+    await asyncio.sleep(10)
+    assert not emptied.program.is_ready()
+    stopped.kill_process()
+    (site := vendor.sites[0]).append_command(Withdraw(last_window=START_DATE - datetime.timedelta(days=4)))
+    assert (await vendor.deliver_log(site)).size == len(site.leaves)
+    store.fault = None
+    stopped.start_process()
+    await wait_until(lambda: emptied.program.is_ready())
