@@ -3,6 +3,7 @@
 A balancer on an ingest node's machine prefers that *local* node, so that a payload crosses the network once.
 """
 
+import ipaddress
 import re
 from dataclasses import dataclass
 from urllib.parse import SplitResult
@@ -11,6 +12,7 @@ from egressgate.api.ingest import INGEST_PATHS
 from egressgate.provision.layout import NodeLayout
 from egressgate.provision.timing import INGEST_CHECK_SECONDS
 
+_BALANCER_COMMON_NAME = "balancer"
 IDLE_CONNECTION_COUNT = 256  # To each upstream, from each worker process.
 
 # nginx verifies one certificate name for a whole upstream, so a replica cannot be its backup. The balancer
@@ -31,6 +33,18 @@ location /.ingest/ {{
     proxy_buffers 8 64k;
 }}
 """
+
+
+def get_pool_name(public_url: SplitResult) -> str:
+    """Return the name that the certificates of all ingest nodes and of the balancer have.
+
+    Both balancers ignore a certificate's IP addresses, and match the common name if it has no DNS name.
+    """
+    try:
+        ipaddress.ip_address(host := str(public_url.hostname))
+    except ValueError:
+        return host
+    return _BALANCER_COMMON_NAME
 
 
 @dataclass(frozen=True)
@@ -54,7 +68,7 @@ class IngestPool:
 
     def format_location(self) -> str:
         pattern = "|".join(f"{role}[0-9-]+{path}" for role, paths in INGEST_PATHS.items() for path in paths)
-        fields = {"path": self.url.path, "host": self.url.hostname, "pattern": pattern}
+        fields = {"path": self.url.path, "host": get_pool_name(self.url), "pattern": pattern}
         return (
             _NGINX_LOCATION.format(timeout_seconds=2 * INGEST_CHECK_SECONDS, **fields) if self.nodes else ""
         )
@@ -84,7 +98,7 @@ class IngestPool:
 
     def _format_server(self, node: NodeLayout, options: dict[str, str]) -> str:
         address = node.address.format_socket(0)
-        return f"server {node.name} {address} verifyhost {self.url.hostname}{options[node.name]}"
+        return f"server {node.name} {address} verifyhost {get_pool_name(self.url)}{options[node.name]}"
 
     def _rank_node(self, node: NodeLayout) -> str:
         return "" if self.local_node in (None, node) else " backup"

@@ -5,6 +5,7 @@ from urllib.parse import urlsplit
 
 from egressgate.errors import InputError
 from egressgate.owner.files import write_json_file
+from egressgate.provision.balancer_pool import get_pool_name
 from egressgate.provision.layout import NodeLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.shard.config import ShardConfig
@@ -34,8 +35,8 @@ def find_payload_uri(vendor: Organisation) -> str:
 def create_ingest_node(
     vendor: Organisation, layout: VendorLayout, node: NodeLayout, payload_uri: str
 ) -> None:
-    """nginx checks one name for a whole pool, so each certificate also has the public URL's host."""
-    vendor.issue_node_certificate(node, other_hosts=[str(urlsplit(layout.public_url or "").hostname)])
+    """nginx checks one name for a whole pool, so each certificate also has that name."""
+    vendor.issue_node_certificate(node, other_hosts=[get_pool_name(urlsplit(layout.public_url or ""))])
     config_file = vendor.get_config_file(node)
     config = IngestConfig(
         payload_uri=payload_uri,
