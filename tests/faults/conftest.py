@@ -23,10 +23,12 @@ def has_files() -> bool:
 def create_scenario(tmp_path: Path, has_files: bool) -> Iterator[Callable[..., Scenario]]:
     with contextlib.ExitStack() as stack:
 
-        def create(has_forwarders: bool = False, **options: Any) -> Scenario:
+        def create(has_forwarders: bool = False, balancer_type: Any = None, **options: Any) -> Scenario:
             """Take the fields of `ClusterOptions`. The default is two sites, with the default budget."""
             defaults = {"site_count": 2, "plan": FILE_PLAN if has_files else LOAD_PLAN, "clock": START_TIME}
-            return Scenario(tmp_path, ClusterOptions(**(defaults | options)), has_forwarders, stack)
+            return Scenario(
+                tmp_path, ClusterOptions(**(defaults | options)), has_forwarders, stack, balancer_type
+            )
 
         yield create
 

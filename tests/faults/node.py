@@ -37,6 +37,7 @@ from egressgate.node.payload_store import PARTIAL_SUFFIX
 from egressgate.node.runner import CreateService, run_node
 from egressgate.node.worker_environment import WorkerEnvironment, WorkerService
 from egressgate.node.worker_messages import CreateWorkerService
+from egressgate.shard import ingest_server
 from egressgate.shard import server as shard_server
 from egressgate.storage.interfaces import Directory, Disk, File
 from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
@@ -47,6 +48,7 @@ SERVERS = {
     "witness": (witness_server, witness_server.serve_witness),
     "aggregator": (shard_server, shard_server.serve_shard),
     "model-log": (model_log_server, model_log_server.serve_model_log),
+    "ingest": (ingest_server, ingest_server.serve_ingest_node),
 }
 
 

@@ -2,20 +2,25 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import re
 import time
 from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from egressgate.aggregator.deferrals import DeferralError
 from egressgate.aggregator.inspection import recompute_version
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.session import run_operation
 from egressgate.audit.reports.report import AuditReport
+from egressgate.cluster import local
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
+from egressgate.errors import EgressGateError
+from egressgate.provision.layout import VendorLayout
 from egressgate.releaser.reports import ReleaseReport
 from tests.faults.cluster import FaultyCluster
 from tests.faults.network import ForwardedNetwork
@@ -25,10 +30,12 @@ from tests.history.events import QuorumLoss
 from tests.history.leak_checks import list_canary_encodings, list_total_encodings
 from tests.history.log_reader import record_final_state
 from tests.history.recorder import Recorder
+from tests.load.administration import ERASED_INPUT_TEXT
 from tests.load.clients import Batch, Merger, open_site_clients
 from tests.load.proxy_setup import configure_proxies, start_proxy
 from tests.load.workload import FILE_PLAN, has_payload_files, mark_payload_files
-from tests.support.cluster import SITE, wait_until
+from tests.support.cluster import SITE, RunningCluster, wait_until
+from tests.support.machines import Balancer
 
 OTHER_SITE = "site-0001"
 GATE, SHARD, MODEL_LOG = f"{SITE}-gate", "shard-0", "model-log"
@@ -48,13 +55,32 @@ def get_statuses(report: ReleaseReport) -> set[str]:
     return {release.status for release in report.releases}
 
 
+def provision_ingest_nodes(directory: Path, options: ClusterOptions) -> str:
+    """Provision a local cluster with a public URL and two ingest nodes, and return that URL."""
+    public_address, *addresses = (f"{LOOPBACK_HOST}:{port}" for port in allocate_ports(3))
+    public_url = f"https://{public_address}/egress"
+    with mock.patch.object(local, "VendorLayout", functools.partial(VendorLayout, public_url=public_url)):
+        provision_local_cluster(directory, options)
+    RunningCluster(directory).run_as("operator", "vendor", "add-ingest", ",".join(addresses))
+    return public_url
+
+
 class Scenario:
     def __init__(
-        self, directory: Path, options: ClusterOptions, has_forwarders: bool, stack: contextlib.ExitStack
+        self,
+        directory: Path,
+        options: ClusterOptions,
+        has_forwarders: bool,
+        stack: contextlib.ExitStack,
+        balancer_type: type[Balancer] | None = None,
     ) -> None:
-        """Start everything, and register its shutdown with `stack`."""
+        """Start everything, and register its shutdown with `stack`. A balancer gets two ingest nodes."""
         (directory / "history").mkdir()
-        provision_local_cluster(directory, options)
+        if balancer_type is None:
+            provision_local_cluster(directory, options)
+        else:
+            public_url = provision_ingest_nodes(directory, options)
+            stack.enter_context(balancer_type(RunningCluster(directory), public_url))
         if options.plan is FILE_PLAN:
             mark_payload_files(directory)
         self.cluster = cluster = FaultyCluster(directory)
@@ -182,8 +208,11 @@ class Scenario:
         yield
         self.recorder.write_event(QuorumLoss(SITE, started_at, time.time()))
 
-    def verify_history(self, max_stall_seconds: float | None = None) -> Report:
-        """Restart what is stopped, finish the history, and require that it has no violation."""
+    def verify_history(self, max_stall_seconds: float | None = None, may_lack_inputs: bool = False) -> Report:
+        """Restart what is stopped, finish the history, and require that it has no violation.
+
+        With `may_lack_inputs`, a version whose inputs are erased need not be recomputed.
+        """
         self.cluster.restore_service()
         self.stop_load()
         self.require_progress()
@@ -195,9 +224,13 @@ class Scenario:
         assert not report.violations and not report.skipped_checks, report.format_summary()
         # The checker shows what each version lists. Recomputing shows that the model used nothing else.
         for number in range(1, version.version + 1):
-            run_operation(
-                self.cluster.operator_config, lambda session, n=number: recompute_version(session, n)
-            )
+            try:
+                run_operation(
+                    self.cluster.operator_config, lambda session, n=number: recompute_version(session, n)
+                )
+            except EgressGateError as error:
+                if not (may_lack_inputs and ERASED_INPUT_TEXT in str(error)):
+                    raise
         self._check_stored_secrets()
         self._check_node_logs()
         return report

@@ -31,6 +31,8 @@ class Upstream:
 
     name: str
     role: PeerRole
+    # Of a balancer: the nodes behind it, by the prefix of their paths.
+    nodes: Mapping[str, "Upstream"] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -61,10 +63,14 @@ class ProxiedRequest:
     message: HttpMessage
     response: HttpMessage | None = None
     invoked_at: float = field(default_factory=time.time)
+    path: str = field(init=False)  # Without a balancer's prefix.
 
-    @property
-    def path(self) -> str:
-        return self.message.split_start_line()[1]
+    def __post_init__(self) -> None:
+        self.path = self.message.split_start_line()[1]
+        for prefix, node in self.upstream.nodes.items():
+            if self.path.startswith(f"{prefix}/"):
+                self.path, self.upstream = self.path.removeprefix(prefix), node
+                break
 
 
 # Called before the request is forwarded, and again before the response is. An interceptor delays the

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import tomli_w
 
 from egressgate.cluster.topology import Node, load_topology
+from egressgate.provision.vendor import load_vendor_record
 from tests.history.proxy import RecordingProxy, Upstream
 from tests.history.proxy_certificates import CA_FILE_NAME, SERVER_FILE_NAME, write_proxy_certificates
 from tests.history.recorder import Recorder
@@ -30,9 +31,10 @@ def configure_proxies(directory: Path, proxy_urls: Mapping[str, str]) -> None:
     """Make each gate named in `proxy_urls` use its proxy, and trust only the proxies' new CA."""
     topology, proxy_directory = load_topology(directory), directory / PROXY_DIRECTORY_NAME
     proxy_directory.mkdir()
-    write_proxy_certificates(
-        (node.host for node in topology.nodes if node.role in PEER_ROLES), proxy_directory
-    )
+    vendor_hosts = {node.host for node in topology.nodes if node.role in PEER_ROLES}
+    if public_url := load_vendor_record(directory / "vendor").layout.public_url:
+        vendor_hosts.add(urlsplit(public_url).hostname)
+    write_proxy_certificates(vendor_hosts, proxy_directory)
     for node in topology.select_by_name(proxy_urls):
         ca_file = os.path.relpath(proxy_directory / CA_FILE_NAME, (directory / node.config_file).parent)
         outbound: dict[str, Any] = {"proxy_url": proxy_urls[node.name], "ca_file": ca_file}
@@ -56,6 +58,10 @@ def start_proxy(directory: Path, sites: Collection[str], recorder: Recorder) -> 
     upstreams = {
         urlsplit(n.url).netloc: Upstream(n.name, PEER_ROLES[n.role]) for n in nodes if n.role in PEER_ROLES
     }
+    if public_url := load_vendor_record(directory / "vendor").layout.public_url:
+        url = urlsplit(public_url)
+        prefixes = {f"{url.path}/{node.name}": node for node in upstreams.values()}
+        upstreams[url.netloc] = Upstream("balancer", "unknown", prefixes)
     vendor_ca_file = directory / "vendor" / "operator" / "outbound-ca.pem"
     proxy = RecordingProxy(
         recorder, upstreams, vendor_ca_file, directory / PROXY_DIRECTORY_NAME / SERVER_FILE_NAME

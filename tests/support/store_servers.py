@@ -30,6 +30,7 @@ _START_TIMEOUT_SECONDS = 120
 class StoreServer(NamedTuple):
     url_template: str  # `{}` stands for BUCKET/KEY.
     filesystem: fs.FileSystem  # pyarrow's client, which shares no code with the product's.
+    pid: int = 0  # Of a MinIO server.
 
 
 def format_minio_url(path: str, address: str) -> str:
@@ -42,10 +43,10 @@ def run_minio(directory: Path, port: int | None = None) -> Iterator[StoreServer]
     """To restart a server with its objects, pass the same `directory` and `port`."""
     port = port or _find_free_port()
     command = f"minio server data --quiet --address 127.0.0.1:{port}"
-    with _run_server(command, port, directory, MINIO_ENVIRONMENT):
+    with _run_server(command, port, directory, MINIO_ENVIRONMENT) as pid:
         template = format_minio_url("{}", f"127.0.0.1:{port}")
         yield StoreServer(
-            template, fs.FileSystem.from_uri(template.format("a") + "&allow_bucket_creation=1")[0]
+            template, fs.FileSystem.from_uri(template.format("a") + "&allow_bucket_creation=1")[0], pid
         )
 
 
@@ -87,7 +88,7 @@ def _find_free_port() -> int:
 
 
 @contextlib.contextmanager
-def _run_server(command: str, port: int, directory: Path, environment: dict[str, str]) -> Iterator[None]:
+def _run_server(command: str, port: int, directory: Path, environment: dict[str, str]) -> Iterator[int]:
     def is_listening() -> bool:
         with socket.socket() as connection:
             return connection.connect_ex(("127.0.0.1", port)) == 0
@@ -105,6 +106,6 @@ def _run_server(command: str, port: int, directory: Path, environment: dict[str,
             while not is_listening():
                 assert process.poll() is None and time.monotonic() < deadline, f"{command} did not start"
                 time.sleep(0.05)
-            yield
+            yield process.pid
         finally:
             process.kill()
