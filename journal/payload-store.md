@@ -60,6 +60,11 @@ A silent machine of the store closes no connection, so a read or a put gets anot
 The first version repeated a put's key. That was a wrong guess: in distributed MinIO the key selects the erasure set, and every put to a set with a silent machine hung for 26 s or more. Each attempt now has its own nonce.
 It also allowed four hedges in flight, which hedges that hang themselves would have used up. Hedges now spend credit, which those that win earn back, so an overloaded store gets about one more request a second from each worker.
 
+## A refill waits for the store
+
+An emptied replica takes its peers' manifests only after it has found their markers, so its refill cannot end while the store is down. It serves entries meanwhile.
+We keep that. With manifests on trust, a replica with a mistyped `payload_uri` would count towards receipts for objects that it cannot read or erase. No receipt can be given during the outage anyway.
+
 ## What the simulator found
 
 `shard-store` adds a store that is down, full or slow, applies requests after they have failed, and loses or damages objects. In half of its seeds the replicas start on their disks.
@@ -70,5 +75,5 @@ It also allowed four hedges in flight, which hedges that hang themselves would h
 ## Not done
 
 - A worker holds 16 MiB of unanswered uploads. With a store that takes 200 ms for a put, that would limit it to about 100 MB/s. No such store was measured.
-- fake-gcs-server has no XML upload, so writes to Google Cloud Storage are untested. Its reads, listings and deletions are tested.
+- fake-gcs-server has no XML upload, so only the S3 mock, whose request is the same, takes the Google client's writes. Its reads, listings and deletions run on the emulator.
 - The scrub reads 4 MB/s, so the merge usually finds a lost object first.

@@ -227,6 +227,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} payload files. Start its peers, and check its free space."
           runbook_url: docs/runbooks.md#a-payload-is-lost
+      - alert: EgressgatePayloadStoreFailing
+        # Gates repeat a refused upload within seconds, at any replica.
+        expr: sum by (group) (increase(egressgate_shard_failed_object_writes_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The object store of {{ $labels.group }} refuses uploads, so receipts wait. The replicas' logs name the cause."
+          runbook_url: docs/runbooks.md#the-payload-store-fails
       - alert: EgressgateErasurePending
         expr: egressgate_shard_pending_erasures > 0
         for: 30m

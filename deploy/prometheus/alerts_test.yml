@@ -312,6 +312,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="EgressgatePayloadFilesMissing",instance="stuck"}', value: 1}]
+  - name: a store that keeps failing alerts, but one failed upload does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_failed_object_writes_total{group="shard-0",instance="a"}', values: "0+3x10"}
+      - {series: 'egressgate_shard_failed_object_writes_total{group="shard-1",instance="b"}', values: "0x2 1x7"}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="EgressgatePayloadStoreFailing",group="shard-0"}', value: 1}]
   - name: a stalled erasure alerts, but a compaction does not
     interval: 1m
     input_series:
