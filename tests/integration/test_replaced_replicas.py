@@ -120,6 +120,8 @@ def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: Runn
             async with serve_stand_in(directory, plan) as stand_in:
                 await asyncio.to_thread(cluster.run_as, "owner", "policy", "pause")
                 await asyncio.to_thread(cluster.run_as, "auditor", "audit")
+                arguments = ("owner", "node", "exclude", "gate-2", "--disks-not-restored")
+                await asyncio.to_thread(cluster.run_as, *arguments, expected_exit_code=2)
                 diagnosis = await asyncio.to_thread(
                     cluster.run_as, "owner", "site", "doctor", expected_exit_code=None
                 )

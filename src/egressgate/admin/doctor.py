@@ -12,6 +12,7 @@ import msgspec
 from egressgate.admin import doctor_checks
 from egressgate.admin.doctor_checks import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.api import gate
+from egressgate.api.exclusion import READ_MEMBERSHIP, describe_members, describe_stall
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.audit.config import AuditorConfig
@@ -208,9 +209,6 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
     findings.checks += run_event_loop(_check_replicas(owner))
-    findings.checks += run_event_loop(
-        doctor_checks.check_membership(owner.config.tls, owner.config.gate_urls)
-    )
     chain = owner.archive.read_chain()
     for source in ("replicas", "auditor", "owner"):  # The owner confirms withdrawals and revocations itself.
         findings.add_roster_destinations(source, chain)
@@ -289,7 +287,6 @@ def _examine_replica(config: GateConfig) -> _Findings:
     host, _ = parse_address(config.peer_addresses[config.member_id])
     url = Address(host, parse_address(config.listen)[1]).url
     findings.checks.append(run_event_loop(doctor_checks.check_served_certificate(config.tls, url)))
-    findings.checks += run_event_loop(doctor_checks.check_membership(config.tls, [url]))
     # A replica that is not serving yet has only the roster that the site joined with.
     chain = _fetch_chain(findings, config.tls, [url]) or verify_chain(
         read_json_file(config.bootstrap_file, Bootstrap).roster_notes
@@ -355,7 +352,11 @@ def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> Ro
         except EgressGateError as error:
             return [Check("peer", url, "failed", str(error))]
         detail = f"serves roster epoch {len(view.roster_notes) - 1}"
-        return [Check("peer", url, "ok", detail), *await _check_delivery(http, url)]
+        return [
+            Check("peer", url, "ok", detail),
+            *await _check_delivery(http, url),
+            *await _check_exclusion(http, url),
+        ]
 
     async def check_replicas() -> list[list[Check]]:
         async with create_internal_client(tls, ["gate"]) as http:
@@ -373,6 +374,18 @@ async def _check_delivery(http: HttpClient, url: str) -> list[Check]:
     except EgressGateError as error:
         return [Check("gate", url, "warning", f"the state of its deliveries is unknown: {error}")]
     return [Check("gate", url, "failed", state.delay_reason)] if state.delay_reason else []
+
+
+async def _check_exclusion(http: HttpClient, url: str) -> list[Check]:
+    """An unverified replica fails its peer check instead, whose error names what it waits for."""
+    with suppress(EgressGateError):  # A replica of 0.6.0 lacks the endpoint.
+        report = await call_endpoint(http, url, READ_MEMBERSHIP, Empty(), PROBE_TIMEOUT_SECONDS)
+        if report.awaited_ids:
+            return [Check("gate", url, "failed", describe_stall(report.awaited_ids))]
+        if report.excluded_ids:
+            detail = f"has excluded {describe_members(report.excluded_ids)}; start or replace what is down"
+            return [Check("gate", url, "warning", detail)]
+    return []
 
 
 def _check_quorum(owner: Owner) -> Check:
@@ -395,6 +408,7 @@ async def _check_replicas(owner: Owner) -> list[Check]:
             Check("peer", url, "ok", "verified and serving"),
             clock_check,
             *await _check_delivery(http, url),
+            *await _check_exclusion(http, url),
         ]
 
     async with create_internal_client(owner.config.tls, ["gate"]) as connections:

@@ -15,8 +15,6 @@ from typing import Literal, get_args
 import msgspec
 
 from egressgate.admin.node_status import call_node, fetch_version
-from egressgate.api.exclusion import READ_MEMBERSHIP, describe_members, describe_stall
-from egressgate.api.log import Empty
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.node import disk
@@ -88,24 +86,6 @@ async def check_versions(tls: TlsConfig, urls: Iterable[str]) -> list[Check]:
         return None
 
     return [check for check in await asyncio.gather(*map(check_version, urls)) if check]
-
-
-async def check_membership(tls: TlsConfig, urls: Iterable[str]) -> list[Check]:
-    """Report the members that a replica has excluded, or waits for."""
-
-    async def check_replica(url: str) -> Check | None:
-        with contextlib.suppress(EgressGateError):
-            report = await call_node(tls, url, Call(READ_MEMBERSHIP, Empty(), None), PROBE_TIMEOUT_SECONDS)
-            if report.awaited_ids:
-                return Check("gate", url, "failed", describe_stall(report.awaited_ids))
-            if report.excluded_ids:
-                detail = (
-                    f"has excluded {describe_members(report.excluded_ids)}; start or replace what is down"
-                )
-                return Check("gate", url, "warning", detail)
-        return None
-
-    return [check for check in await asyncio.gather(*map(check_replica, urls)) if check]
 
 
 async def check_revocation_files(tls: TlsConfig, urls: Iterable[str], owner_serial: int) -> list[Check]:

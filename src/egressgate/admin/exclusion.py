@@ -7,6 +7,7 @@ import msgspec
 from egressgate.admin.moves import find_node
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.api.exclusion import EXCLUDE_MEMBER, ExclusionRequest, MembershipReport
+from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
 from egressgate.node.event_loop import run_event_loop
 from egressgate.transport.group_client import GroupClient
@@ -24,7 +25,8 @@ def exclude_node(config_file: Path, name: str, timeout_seconds: float) -> Exclus
 
     `config_file` is `owner.toml` or `operator.toml`.
     """
-    organisation = RosterEditor(config_file).organisation
+    editor = RosterEditor(config_file)
+    organisation = editor.organisation
     layout, tls = organisation.layout, organisation.get_tls_config(organisation.client_roles[0])
     node = find_node(layout, name)
     if node.role not in ("gate", "model-log", "shard") or node.group is None:
@@ -34,7 +36,11 @@ def exclude_node(config_file: Path, name: str, timeout_seconds: float) -> Exclus
     members = [member for member in layout.list_nodes() if member.group == node.group]
 
     async def send_request() -> MembershipReport:
-        async with create_internal_client(tls, [node.role]) as http:
+        async with create_internal_client(tls, [node.role]) as connections:
+            # No roster lists a shard's replicas.
+            http = refuse_replaced_replicas(
+                connections, lambda: None if node.role == "shard" else editor.read_archived_chain()
+            )
             group = GroupClient(http, [member.address.url for member in members if member != node])
             return await group.call(
                 EXCLUDE_MEMBER, ExclusionRequest(member_id=node.member_id), timeout_seconds
