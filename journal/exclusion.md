@@ -39,11 +39,14 @@ A follower whose disk is full also defers nothing. At first it did, and then rep
 ## Evidence
 
 `tests/simulation/test_exclusion.py` removes each of twelve rules, and has a schedule that then loses a committed entry or the membership.
+These seeds passed: 12,000 of `core-exclusion`, 7,500 of `node-exclusion`, 524 of `admin-exclusion`, 490 of `system-exclusion` and 200 of `files-exclusion`. About two thirds of them ran on the final Raft code.
+One seed first failed because its last phase killed two of five members while a third had a flipped bit. That phase now counts such a member among the dead.
 
 ## Wrong guesses
 
 - **A link does not show that a member answers.** The branch check first also awaited each excluded member that had a link. The simulator's links never close, like those to a paused process, and 129 of 200 seeds stalled. It now asks such a member once, for 0.5 s.
 - **A verified leader starts its tasks before a forced change ends.** Its restore check asked the dead member, and the comparison with etcd showed 4.4 s for that case. The check now waits for the change, and the case takes 1.7 s.
+- **A new request needs the old checks.** `node exclude` and `site doctor` first sent theirs to a replaced replica too. An existing test of the doctor found it.
 - **The command is not free.** After `node exclude B` of the pair A and B, B's disk still proves that pair. If A is then restored too, A and B can elect a leader without C. No rule can prevent it while C is unreachable, so B counts as a restored disk until it is readmitted.
   An election without a verified majority now waits 0.3 s for the excluded members, so that a reachable one with a newer log stands first. That also covers two restored disks.
 
