@@ -44,8 +44,10 @@ The size is kept in memory, because forgetting it costs only the wait. Taking it
 ## Evidence
 
 The simulator `shard-exclusion` runs the shard's five schedules with an exclusion timeout of 0.2 s. It takes a backup at each record, restores old and empty disks, and runs the command.
+Seeds 0 to 3,499 passed, with 17,970 complete records and 887 forced exclusions.
 
 Each of 15 rules has a mutation. Fourteen lose a receipted leaf or file in a scripted schedule, and one stalls random seeds.
+A short random search caught only 4 of the 15, because the background repair closes most gaps within two seconds. The scripts are therefore the stronger evidence.
 No schedule depends on the states being simultaneous; by reasoning, that needs three of five disks to be lost in turn during one catch-up.
 
 On a local cluster of two sites under load with payload files, one replica was dead and the others lost power nine times, in turn and together. They were ready 0.39 to 0.55 s after their start,
