@@ -18,6 +18,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
 - [seeded-sampler](seeded-sampler.md): Noise as a function of a seed
 - [release-pipeline](release-pipeline.md): Noise as the totals arrive
+- [early-upload](early-upload.md): Totals before the send time
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
 - [producer-checks](producer-checks.md): The producer's call fails, not the night
 - [backlog](backlog.md): A backlog ends with its period

@@ -30,6 +30,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Pacing was not tried beside other traffic that keeps a queue full, or without BBR. One merge took 20 s while a shard replica refused its peers' connections |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
 | Gate | OpenDP's variable time is now part of the latency that the vendor sees |
+| Releaser | It unpacks a summed part into 336 MB of new pages, and packs it again for the upload. With 17 sites on a machine, first-touch page faults were 28% of all samples. Keeping the totals packed would save most of the releaser's share |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
 | Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |

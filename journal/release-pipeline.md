@@ -42,5 +42,37 @@ One defect was found by reading: a request whose copy stalled kept its payload i
 | Write each block to the file at once | The file's name covers its digests, so the store would need unnamed files, and a refused release would have touched the disk | The payload is an eighth of the totals, and at most 160 MiB |
 | Hash each block at once | Both digests of 42 MB take about 27 ms on two threads, which is 2% of the release | Hash the whole payload |
 | Check the totals' SHA-256 | It needs the chunks in order, and about 0.2 s at each end. TLS protects each chunk, and the random `reading_id` keeps two readings apart | A releaser computes it only for a gate of 0.6.0 |
-| Send totals as int32 where they fit | The release's time, which the vendor sees, would depend on their magnitude | Always int64 |
+| Send totals as int32 where they fit | The release's time, which the vendor sees, would depend on their magnitude | [At least five bytes](#packed-totals-and-pushed-chunks) |
 | Keep chunks that reach a new leader before the request | It is a second buffer, for a rare event | They are discarded. The window is an eighth of the totals, not a quarter, so a failover costs what it did |
+
+## Packed totals and pushed chunks
+
+A profile on a busy machine gave 0.92 s for the upload, 0.12 for the leader's file, 0.31 for the copy and 0.23 for the delivery. Three rounds followed.
+
+1. **Packing.** A range of totals travels in the fewest bytes that hold it, but at least five. Four would save more, but the upload's time would then show magnitudes below the noise. A reply lists only 1,024 missing chunks.
+2. **Pushing.** The leader sends finished chunks to the followers during the upload. They keep them in memory by digest, so the file needs no name yet, and write them while the leader does. The pull remains for what a push misses.
+3. **Four requests in flight,** for totals of at least 128 MiB, because each reply waits for its noise.
+
+Seconds from the totals to the receipt at 41,943,040 values, with the variants in turn in one cluster. A quiet machine gave three medians of five releases, and a busy one a median of three.
+
+| Packing | Pushing | Requests | Quiet machine | Its upload | Its releaser's and leader's CPU | Busy machine | The same, 1 Gbit/s shared by the replicas |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| No | No | 2 | 2.15-2.26 | 1.39-1.61 | 0.60, 2.46 | | |
+| Yes | No | 2 | 1.97-2.08 | 1.24-1.38 | 0.44, 2.14 | 1.84 | 2.42 |
+| No | Yes | 2 | 2.23-2.31 | 1.74-1.86 | 0.61, 2.50 | | |
+| Yes | Yes | 2 | 2.03-2.16 | 1.55-1.70 | 0.46, 2.17 | 1.67 | 1.68 |
+| Yes | No | 4 | 1.69-1.86 | 1.03-1.10 | 0.46, 2.50 | 1.68 | |
+| **Yes** | **Yes** | **4** | 1.91-2.02 | 1.44-1.57 | 0.44, 2.55 | 1.56 | |
+
+**The target of 1.2 s is missed.** The best single release on the busy machine took 1.27 s. The leader's event loop is the limit: it decrypts 210 MB and encrypts 84 MB, copies a body four times, and shares the GIL with the noise threads.
+So on loopback a push only moves time into the upload. It stays for its 31% on a real link. The quiet machine's leader needed 0.7 s more CPU time than the busy one's; the portable sampler on the busy one reproduced 0.4 s of that.
+
+| Tried or considered | Result |
+| --- | --- |
+| Ranges of 16, 8 and 4 chunks, to stay in the cache | The upload took 0.71, 0.85 and 1.24 s, against 0.65 |
+| Batches of 131,072 proposals in the portable sampler, for fewer handovers of the GIL | No gain |
+| No read-back of a file for its whole digest | At most 45 ms, so the check stays |
+
+**Abandoned uploads.** Payloads in memory may now take 160 MiB, and a new upload evicts any that has been silent for 5 s. After seven abandoned ones in a row, the leader peaked at 202 MiB and a follower at 247. The longest wait was 3 s.
+
+**Beside a wide release.** `benchmarks.wide_interference`, with 50 Mbit/s shared by the replicas, 0.3 to 8 s into the wide release, at a load of 42 on 32 cores: a small release was logged in 0.12 to 0.21 s, a command took 0.22 to 0.32, and a stop 0.07 to 0.15.

@@ -9,6 +9,7 @@ from egressgate.limits import (
     MAX_DELIVERY_CHUNK_COUNT,
     MAX_FILE_CHUNK_COUNT,
     MAX_RANGE_CHUNK_COUNT,
+    MAX_TOTALS_RANGE_CHUNK_COUNT,
 )
 
 # The second request keeps the link busy while the reply to the first one returns.
@@ -170,6 +171,16 @@ class PullWindow(TransferWindow):
         # Requests that share a link would all end together, and leave it idle for a round trip.
         seconds_per_request = latency_seconds / self.request_count
         self.spacing_seconds = seconds_per_request / 2 if range_length == self._max_range_length else 0.0
+
+
+class TotalsWindow(TransferWindow):
+    """The window of a releaser's upload of `chunk_count` chunks of totals. Each reply waits for its noise."""
+
+    def __init__(self, chunk_count: int, max_range_length: int) -> None:
+        # A new leader discards the chunks in flight, so a failover costs them twice.
+        super().__init__(int(MAX_WINDOW_FRACTION / 2 * chunk_count), max_range_length)
+        if self._max_chunk_count >= FAST_REQUEST_COUNT * MAX_TOTALS_RANGE_CHUNK_COUNT:
+            self._min_request_count = FAST_REQUEST_COUNT
 
 
 @dataclass(slots=True)

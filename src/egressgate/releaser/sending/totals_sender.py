@@ -20,7 +20,7 @@ from egressgate.privacy._payload import pack_values
 from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks
-from egressgate.transport.transfer_window import MAX_WINDOW_FRACTION, TransferWindow
+from egressgate.transport.transfer_window import TotalsWindow
 
 # An overdue release goes to every replica at once, so it must be small.
 MAX_UNCHUNKED_BYTES = CHUNK_SIZE_BYTES
@@ -140,9 +140,8 @@ class TotalsSender:
             idle_buffers.append(buffer)
             return reply.indexes
 
-        # A new leader discards the chunks in flight, so a failover costs them twice.
-        window = TransferWindow(
-            int(MAX_WINDOW_FRACTION / 2 * count_chunks(content.size_bytes)),
+        window = TotalsWindow(
+            count_chunks(content.size_bytes),
             MAX_RANGE_CHUNK_COUNT if upload.sha256 else MAX_TOTALS_RANGE_CHUNK_COUNT,
         )
         await upload_chunks(content, send_range, timeout_seconds, window=window)
