@@ -44,6 +44,22 @@ Two things stand in the way of more. Each byte is hashed twice, at 0.65 to 0.8 m
 
 A worker reads no further upload while 16 MiB await their replies, which suits a disk. With a store that answers after 150 ms, one node took 163 MB/s, and with 64 MiB it took 224 (one run each). Ingest nodes now have that limit.
 
+## From two nodes to eight
+
+`python -m benchmarks.ingest_scaling`, with three shards, one nginx and all clients on the same 32 cores; a minute each, alternating, before the limit of 64 MiB.
+
+| Nodes | MB/s | MB for each CPU second | The workers' share of their cores | Seconds for which the host withheld the CPUs |
+| --- | --- | --- | --- | --- |
+| 2 | 407, 430 | 215, 224 | 95%, 96% | 115, 142 |
+| 8 | 1,254, 1,240 | 201, 202 | 78%, 77% | 485, 536 |
+
+**The ratios of 3.1 and 2.9 miss the target of 3.2, and no run but two short ones reached 250 MB for each CPU second.** With eight nodes the host withheld a fifth of the machine, and the workers idled as long.
+Whether that or the limit of 16 MiB was the cause is open; separate machines would tell.
+
+On a busy machine, doubling two nodes took the rate from 474 to 812 MB/s. It had 90% of that 7 s after the start of `add-ingest`, with the nodes' start and the balancer's reload (one run).
+
+A fleet's pull has not been timed at full size. It takes one call to a state process for each 512 KiB, or 55,000 calls in all, which may be its next limit.
+
 ## A failing machine
 
 `python -m benchmarks.ingest_faults`: 24 or 32 sites upload 42 MB each to four machines over loopback, on a busy host; one or two runs each. Copies count cancelled requests in full.
