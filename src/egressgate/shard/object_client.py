@@ -18,7 +18,7 @@ from egressgate.shard.timing import (
     STORE_SILENCE_SECONDS,
     STORE_TIMEOUT_SECONDS,
 )
-from egressgate.storage.interfaces import ObjectStoreError
+from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
 
 if TYPE_CHECKING:
     from egressgate.transport.store_urls import BucketUrl, Clients
@@ -136,7 +136,7 @@ class BucketClient:
             async with asyncio.timeout(STORE_TIMEOUT_SECONDS) as timeout:
                 result = await self._track_call(awaitable)
         except TimeoutError:
-            raise ObjectStoreError(f"{self.description} {reason}") from None
+            raise SilentStoreError(f"{self.description} {reason}") from None
         except Exception as error:
             raise self._convert_error(error) from None
         finally:

@@ -51,6 +51,7 @@ class ObjectExchanger:
         self._record_arrival = record_arrival
         self._spawn = spawn
         self._last_failure: str | None = None
+        self._foreign_marker_keys: dict[int, str] = {}  # By member ID: the last one that was logged.
 
     async def grant_write(self, logged: LoggedFile) -> WriteGrant | None:
         """Return None if the file is complete."""
@@ -192,12 +193,15 @@ class ObjectExchanger:
     async def _send_answer(self, peer: Peer, call_id: int, offer: PartsOffer) -> None:
         try:
             with convert_disk_error():
-                peer.send_message(call_id, await self._build_answer(offer))
+                peer.send_message(call_id, await self._build_answer(peer, offer))
         except EgressGateError as error:
             peer.send_message(call_id, Refusal(str(error)))
 
-    async def _build_answer(self, offer: PartsOffer) -> PartsAnswer:
+    async def _build_answer(self, peer: Peer, offer: PartsOffer) -> PartsAnswer:
         if not await self._marker.is_store_shared(offer.marker_key):
+            if self._foreign_marker_keys.get(peer.member_id) != offer.marker_key:
+                self._foreign_marker_keys[peer.member_id] = offer.marker_key
+                logger.warning("the payload_uri of member %d names another store", peer.member_id)
             return PartsAnswer([], may_have_chunks=True)
         registry, name = self._files.open_objects(offer.key), offer.file_name
         versions = await registry.merge_versions(name, offer.chunk_count, offer.versions)

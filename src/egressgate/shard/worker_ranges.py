@@ -1,14 +1,13 @@
 """A worker's steps on one range of chunks: hashing, writing and reading it."""
 
 import asyncio
-import contextlib
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard import worker_calls as calls
 from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
-from egressgate.storage.interfaces import ObjectStoreError
+from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
 
 # A worker also relays small requests, which wait while it hashes this many chunks, for about 1 ms.
 HASH_STEP_CHUNK_COUNT = 12
@@ -38,10 +37,18 @@ async def write_range(
     return calls.WrittenRange(grant, chunks.start, chunks.stop, failure, part)
 
 
-async def read_verified_range(store: RangeStore, grant: ReadGrant, chunks: range) -> bytes:
-    """Return nothing unless a complete file has them intact. Only the state process can tell why not."""
-    with contextlib.suppress(OSError, ObjectStoreError, VerificationError):
+async def read_verified_range(
+    store: RangeStore, grant: ReadGrant, chunks: range, *, raises_silence: bool = False
+) -> bytes:
+    """Return nothing unless a complete file has them intact. Only the state process can tell why not.
+
+    With `raises_silence`, a silent object store is an error.
+    """
+    try:
         data = await store.read_range(grant, chunks)
         if await verify_in_steps(grant.file, chunks.start, memoryview(data)) == chunks:
             return data
+    except (OSError, ObjectStoreError, VerificationError) as error:
+        if raises_silence and isinstance(error, SilentStoreError):
+            raise
     return b""

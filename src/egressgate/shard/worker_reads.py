@@ -54,7 +54,9 @@ class ReadHandler:
 
         if (grant := (await call_as_client(calls.AUTHORIZE_READ)).grant) is None:
             return SiteChunks(data=b"")
-        if data := await read_verified_range(self._store, grant, range(message.start, message.end)):
+        # The operator asks the other nodes itself, and must get the cause before its timeout.
+        chunks = range(message.start, message.end)
+        if data := await read_verified_range(self._store, grant, chunks, raises_silence=True):
             self._operator_bytes += len(data)
             return SiteChunks(data=data)
         return await call_as_client(self._fallback)

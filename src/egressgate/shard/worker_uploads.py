@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import logging
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +32,8 @@ from egressgate.transport.signed import verify_request
 
 _ABSENT_FIELD = msgspec.Raw()
 
+logger = logging.getLogger(__name__)
+
 
 class _UndecodedDelivery(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """A `ChunkDelivery` that is neither copied nor decoded. The state process validates the other fields."""
@@ -57,6 +60,7 @@ class UploadHandler:
         """Without `has_disk`, a request for a replica's disk is passed on to that replica."""
         self._has_disk = has_disk
         self.uploaded_bytes = 0
+        self._last_error: tuple[int, str] | None = None  # A replica's log does not name the ingest node.
         self._shard = shard
         self._environment = environment
         self._store = store
@@ -122,6 +126,9 @@ class UploadHandler:
         finally:
             self._forwarder.detach_forwards(forwards)
         self.uploaded_bytes += len(data)
+        if not self._has_disk and written.error not in (None, self._last_error):
+            logger.warning("this node refuses uploads, because %s", written.error and written.error[1])
+        self._last_error = written.error
         # 4. The state process checks erasure again, counts the chunks, and signs the reply.
         report = calls.WrittenUpload(upload, written, is_on_majority, self._forwarder.build_report())
         decision = await call_state(calls.ACCEPT_UPLOAD, report, request.send_heartbeat)

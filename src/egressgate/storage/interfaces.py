@@ -103,6 +103,10 @@ class ObjectStoreError(UnavailableError):
     """An object store is down, slow, full or refusing. The message names it, and has no credential."""
 
 
+class SilentStoreError(ObjectStoreError):
+    """The store has not answered, so a repetition would only delay the error."""
+
+
 class ObjectClient(Protocol):
     """An object store, below one prefix. Each method raises `ObjectStoreError` within a timeout.
 

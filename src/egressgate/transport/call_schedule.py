@@ -215,6 +215,12 @@ class CallSchedule(Generic[Target]):
             for state in [self._targets[candidate.target]]
         )
 
+    def has_every_target_refused(self) -> bool:
+        states = (self._targets[candidate.target] for candidate in self._candidates)
+        return self._redirect_index is None and all(
+            state.has_refused and state.busy_candidate is None for state in states
+        )
+
     def has_stragglers(self) -> bool:
         """Return whether an attempt is running at a target that has not responded on another path."""
         attempts = self._list_pending_attempts()

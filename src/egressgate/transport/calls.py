@@ -162,7 +162,11 @@ async def run_call(
             if now >= (deadline := max_deadline if schedule.has_live_server else deadline):
                 schedule.record_timeout()
                 break
-            call.start_due_attempts(schedule, now, max_deadline)
+            # After refusals that outlast their backoff, a repeat would always be running.
+            if fails_fast and schedule.has_every_target_refused():
+                call.mark_overdue_attempts(schedule, now)
+            else:
+                call.start_due_attempts(schedule, now, max_deadline)
             if fails_fast and schedule.is_exhausted():
                 break
             now = await call.wait_for_change(schedule, now, deadline)
@@ -206,9 +210,12 @@ class _RunningCall(Generic[Target, Answer]):
         self._due_times: dict[ScheduledAttempt[Target], float] = {}
         self._stall_timer = StallTimer(max_extension_seconds, MIN_OVERDUE_SECONDS / 2)
 
-    def start_due_attempts(self, schedule: CallSchedule[Target], now: float, deadline: float) -> None:
+    def mark_overdue_attempts(self, schedule: CallSchedule[Target], now: float) -> None:
         confirmation_time = self._stall_timer.get_confirmation_time(schedule.get_overdue_time(now))
         schedule.mark_overdue_attempts(now, is_stall_confirmed=now >= confirmation_time)
+
+    def start_due_attempts(self, schedule: CallSchedule[Target], now: float, deadline: float) -> None:
+        self.mark_overdue_attempts(schedule, now)
         for scheduled in schedule.start_due_attempts(now):
             # The timeout of hedges bounds their number in a call of any length.
             limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf

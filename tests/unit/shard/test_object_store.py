@@ -16,7 +16,7 @@ from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
 from egressgate.shard.store_marker import MARKER_DIRECTORY_NAME
 from egressgate.shard.timing import OBJECT_REMOVAL_INTERVAL_SECONDS
-from egressgate.storage.interfaces import ObjectStoreError
+from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.simulation.runtime.object_store import FakeObjectClient, FakeObjectStore
@@ -174,11 +174,15 @@ async def test_wrong_bucket_takes_no_write_and_proves_no_loss(vendor):
     assert (await vendor.deliver_log(site)).missing_indexes == (index,)
 
 
-@simulate_vendor(site_count=1)
-async def test_replica_with_another_store_counts_no_object_of_its_peers(vendor):
-    stores = [await use_store(vendor, hosts) for hosts in (vendor.shards[0][:2], vendor.shards[0][2:])]
-    await deliver_wide_night(vendor)
-    await wait_until(lambda: [count_stored_bytes(store) for store in stores] == [PAYLOAD_SIZE_BYTES] * 2)
+def test_replica_with_another_store_counts_no_object_of_its_peers_and_is_named(caplog):
+    @simulate_vendor(site_count=1)
+    async def use_two_stores(vendor):
+        stores = [await use_store(vendor, hosts) for hosts in (vendor.shards[0][:2], vendor.shards[0][2:])]
+        await deliver_wide_night(vendor)
+        await wait_until(lambda: [count_stored_bytes(store) for store in stores] == [PAYLOAD_SIZE_BYTES] * 2)
+
+    use_two_stores()
+    assert "the payload_uri of member 2 names another store" in caplog.text
 
 
 @simulate_vendor(site_count=1)
@@ -400,3 +404,16 @@ async def test_emptied_replica_serves_entries_while_the_store_is_down_and_then_f
     store.fault = None
     stopped.start_process()
     await wait_until(lambda: emptied.program.is_ready())
+
+
+@simulate_vendor(site_count=1)
+async def test_read_from_a_silent_store_fails_after_one_request(vendor):
+    await use_store(vendor)
+    index = await deliver_wide_night(vendor)
+    error = SilentStoreError("the payload store fake://bucket answers no request")
+    with (
+        mock.patch.object(FakeObjectClient, "read_object", side_effect=error) as read_object,
+        pytest.raises(UnavailableError, match="the payload store"),
+    ):
+        await read_as_operator(vendor, index, range(1))
+    assert read_object.call_count == 1

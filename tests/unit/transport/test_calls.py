@@ -510,6 +510,21 @@ def test_failed_server_does_not_hold_back_the_repeat_of_a_lost_request(
         assert network.run_call() < max_seconds, seed
 
 
+def test_fast_failing_call_ends_after_refusals_that_outlast_their_backoff() -> None:
+    refusal = Behaviour(2 * MAX_BACKOFF_SECONDS, Response(503), heartbeats_end_seconds=NEVER)
+    network = Network(lambda *_: refusal)
+
+    async def refuse_request(attempt: Attempt[str]) -> Response:
+        http = attempt.bind_client(Path(network, attempt.via))
+        await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+        raise UnavailableError("the store has failed")
+
+    answers = run_simulation(
+        run_call(network.history, network.candidates, refuse_request, 60, fails_fast=True)
+    )
+    assert len(network.requests) == len(answers.errors) == 3
+
+
 def test_straggler_on_a_forgotten_connection_is_repeated() -> None:
     def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
         return FORGOTTEN if candidate.target == "a" and not request.needs_new_connection else HEALTHY
