@@ -76,4 +76,6 @@ We keep that. With manifests on trust, a replica with a mistyped `payload_uri` w
 
 - A worker holds 16 MiB of unanswered uploads. With a store that takes 200 ms for a put, that would limit it to about 100 MB/s. No such store was measured.
 - fake-gcs-server has no XML upload, so only the S3 mock, whose request is the same, takes the Google client's writes. Its reads, listings and deletions run on the emulator.
+- A search can adopt an object just before its worker deletes it as refused. A receipt then lacks chunks until a read or the scrub finds that. It needs a site that is past its quota or has sent a file twice, and was not seen.
+- Hedges that lose stay in the store. With 5 s for every request, one file of 4 MiB left almost six further copies.
 - The scrub reads 4 MB/s, so the merge usually finds a lost object first.

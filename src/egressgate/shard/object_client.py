@@ -6,19 +6,16 @@ import contextlib
 import re
 import time
 import weakref
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from egressgate.errors import InputError
 from egressgate.shard.object_hedging import RequestHedger
-from egressgate.shard.timing import (
-    STORE_EXIT_POLL_SECONDS,
-    STORE_PROBE_SECONDS,
-    STORE_RETRY_SECONDS,
-    STORE_SILENCE_SECONDS,
-    STORE_TIMEOUT_SECONDS,
-)
-from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
+from egressgate.shard.object_keys import SCRATCH_KEY
+from egressgate.shard.object_silence import SilenceDetector
+from egressgate.shard.timing import STORE_EXIT_POLL_SECONDS, STORE_RETRY_SECONDS
+from egressgate.storage.interfaces import ObjectStoreError
 
 if TYPE_CHECKING:
     from egressgate.transport.store_urls import BucketUrl, Clients
@@ -26,7 +23,6 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _MAX_EXIT_POLL_COUNT = 5000
-_PROBE_KEY = "probe"  # It names no object.
 # A store's error can quote a key ID or a token from the environment, so a message has only these excerpts.
 _EXCERPT_PATTERN = re.compile(
     r"status code: (\d{3}[A-Za-z ]*)|<Code>(\w{1,64})</Code>"
@@ -39,6 +35,9 @@ def parse_payload_uri(uri: str) -> tuple["BucketUrl", str]:
     from egressgate.transport.store_urls import parse_url  # Only a shard with a store pays for the import.
 
     try:
+        # Otherwise a part of the secret would be the store's name, which sites get in every error.
+        if "@" in re.split("[/?#]", uri.partition("://")[2] + "/", maxsplit=1)[1]:
+            raise ValueError("in credentials write / as %2F, ? as %3F and # as %23, and elsewhere @ as %40")
         return parse_url(uri)
     except ValueError as error:
         reason = str(error).replace("s3, gs, abfs or file", "s3, gs or abfs")
@@ -56,13 +55,12 @@ class BucketClient:
         self._prefix = f"{path}/{shard}/".partition("/")[2]
         self._clients: Clients | None = None
         self._read_hedger = RequestHedger()
-        self._probe: asyncio.Task[None] | None = None
-        self._silence_start_time: float | None = None  # Of the first probe since the store's last reply.
-        self._last_latency_seconds = 0.0
+        # A distributed store that lacks a write quorum still answers reads.
+        self._reads = SilenceDetector(self.description, "request", partial(self._send_head, SCRATCH_KEY))
+        self._writes = SilenceDetector(self.description, "write", partial(self._send_put, SCRATCH_KEY, b"\n"))
 
     async def put_object(self, key: str, data: bytes | memoryview) -> None:
-        client = self._open_clients().get_probe_client()  # It repeats no request.
-        await self._run_request(client.put_async(self._prefix + key, data, use_multipart=False))
+        await self._run_request(self._writes, partial(self._send_put, key, data))
 
     async def read_object(self, key: str, offsets: slice | None = None) -> memoryview | None:
         client, path = self._open_clients().uploads, self._prefix + key
@@ -77,7 +75,7 @@ class BucketClient:
             except FileNotFoundError:
                 return None
 
-        return await self._run_request(self._read_hedger.run_request(read_once))
+        return await self._run_request(self._reads, partial(self._read_hedger.run_request, read_once))
 
     async def list_keys(self, directory: str) -> list[str]:
         keys: list[str] = []
@@ -88,7 +86,7 @@ class BucketClient:
                 return [item["path"] for item in await self._track_call(anext(pages))]
             return None
 
-        while (paths := await self._run_request(read_page())) is not None:
+        while (paths := await self._run_request(self._reads, read_page)) is not None:
             keys += (path.removeprefix(self._prefix) for path in paths)
         return keys
 
@@ -99,7 +97,7 @@ class BucketClient:
             with contextlib.suppress(FileNotFoundError):
                 await self._track_call(client.delete_async(self._prefix + key))
 
-        await self._run_request(delete_if_present())
+        await self._run_request(self._writes, delete_if_present)
 
     def _open_clients(self) -> "Clients":
         from egressgate.transport.store_urls import build_clients, start_client_threads
@@ -118,51 +116,22 @@ class BucketClient:
             atexit.register(self._wait_for_calls)
         return self._clients
 
-    async def _run_request(self, awaitable: Awaitable[Result]) -> Result:
-        """A silent store fails a request before its timeout, so that the error reaches a waiting client."""
-        loop = asyncio.get_running_loop()
-        start_time, reason = loop.time(), f"has not answered within {STORE_TIMEOUT_SECONDS:g} s"
-        timer: asyncio.TimerHandle
-
-        def check_silence() -> None:
-            nonlocal reason, timer
-            timer = loop.call_later(STORE_PROBE_SECONDS, check_silence)
-            if self._is_store_silent(loop.time()) and not timeout.expired():
-                reason = "answers no request"
-                timeout.reschedule(0)
-
-        timer = loop.call_later(STORE_PROBE_SECONDS, check_silence)
+    async def _run_request(
+        self, detector: SilenceDetector, send_request: Callable[[], Awaitable[Result]]
+    ) -> Result:
         try:
-            async with asyncio.timeout(STORE_TIMEOUT_SECONDS) as timeout:
-                result = await self._track_call(awaitable)
-        except TimeoutError:
-            raise SilentStoreError(f"{self.description} {reason}") from None
+            return await detector.run_request(send_request)
+        except ObjectStoreError:
+            raise
         except Exception as error:
             raise self._convert_error(error) from None
-        finally:
-            timer.cancel()
-            del awaitable  # As in `_track_call`.
-        self._record_reply(start_time)
-        return result
 
-    def _is_store_silent(self, now: float) -> bool:
-        if self._probe is None or self._probe.done():
-            self._probe = asyncio.create_task(self._probe_store())
-        if self._silence_start_time is None:
-            self._silence_start_time = now
-        return now - self._silence_start_time >= max(STORE_SILENCE_SECONDS, 2 * self._last_latency_seconds)
+    async def _send_put(self, key: str, data: bytes | memoryview) -> None:
+        client = self._open_clients().get_probe_client()  # It repeats no request.
+        await self._track_call(client.put_async(self._prefix + key, data, use_multipart=False))
 
-    async def _probe_store(self) -> None:
-        start_time, client = asyncio.get_running_loop().time(), self._open_clients().get_probe_client()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STORE_TIMEOUT_SECONDS):
-                with contextlib.suppress(Exception):  # Any reply ends the silence.
-                    await self._track_call(client.head_async(self._prefix + _PROBE_KEY))
-            self._record_reply(start_time)
-
-    def _record_reply(self, start_time: float) -> None:
-        self._silence_start_time = None
-        self._last_latency_seconds = asyncio.get_running_loop().time() - start_time
+    async def _send_head(self, key: str) -> None:
+        await self._track_call(self._open_clients().get_probe_client().head_async(self._prefix + key))
 
     async def _track_call(self, awaitable: Awaitable[Result]) -> Result:
         self._calls.add(call := asyncio.ensure_future(awaitable))

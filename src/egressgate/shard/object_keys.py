@@ -18,6 +18,7 @@ import msgspec
 
 Windows = tuple[datetime.date | None, datetime.date]
 
+SCRATCH_KEY = "write-check"  # Its content has no reader, so an aborted overwrite may delete it.
 _NO_WINDOWS = "model"
 _PART_PATTERN = re.compile(
     rf"(?P<leaf_label>(?:{_NO_WINDOWS}|(?P<first>\d{{4}}-\d\d-\d\d)?_(?P<last>\d{{4}}-\d\d-\d\d))"

@@ -88,12 +88,14 @@ class ObjectMover:
     async def _move_file(self, logged: LoggedFile) -> None:
         """A crash leaves the file on the disk, and the next process repeats these steps."""
         registry, file = self._files.open_objects(logged.key), logged.file
-        if self._exchanger.find_leaf_label(logged) is None or not registry.needs_move(file):
+        if (label := self._exchanger.find_leaf_label(logged)) is None or not registry.needs_move(file):
             self._files.unmoved_files.pop(logged, None)
             return
-        # 1. Another replica may have moved it.
+        # 1. Another replica may have moved it, or this one before a crash or a restore.
         await self._marker.require_presence()
         await self._exchanger.exchange_with_peers(logged)
+        if not registry.has_manifest(file.name):
+            await registry.adopt_objects(file, label)
         # 2. Write the chunks that the store lacks.
         for start in range(0, file.chunk_count, MAX_DELIVERY_CHUNK_COUNT):
             chunks = range(start, file.chunk_count)[:MAX_DELIVERY_CHUNK_COUNT]

@@ -8,6 +8,7 @@ from collections.abc import Awaitable
 
 from egressgate.errors import InputError
 from egressgate.node.environment import Environment
+from egressgate.shard.object_keys import SCRATCH_KEY
 from egressgate.shard.object_ranges import require_marker
 from egressgate.storage.interfaces import Disk, ObjectClient
 from egressgate.transport.interfaces import Result
@@ -15,7 +16,6 @@ from egressgate.transport.interfaces import Result
 # Its one empty file has the name of the marker. Backups copy it with the directories of payload files.
 MARKER_DIRECTORY_NAME = "payloads-store-marker"
 _KEY_PREFIX = "replicas/"
-_WRITE_CHECK_KEY = "write-check"  # Nothing reads it, so an aborted overwrite may delete it.
 _CONTENT = b"egressgate\n"
 
 
@@ -69,7 +69,7 @@ class StoreMarker:
 
     async def _write_small_object(self) -> None:
         await self.require_presence()
-        await self._client.put_object(_WRITE_CHECK_KEY, _CONTENT)
+        await self._client.put_object(SCRATCH_KEY, _CONTENT)
 
     async def _load_key(self) -> str:
         if not (names := self._directory.list_names()):

@@ -11,7 +11,7 @@ RANGE_TIMEOUT_SECONDS = CALL_TIMEOUT_SECONDS
 FORWARD_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
 # Of one request to the object store, with its retries. An expiry makes the gate repeat the range.
 STORE_TIMEOUT_SECONDS = 4 * CALL_TIMEOUT_SECONDS
-# A request that has waited this long starts a small read, which tells a long transfer from a silent store.
+# A request that has waited this long starts a small one, which tells a long transfer from a silent store.
 STORE_PROBE_SECONDS = 1.0
 # Requests fail once the store has answered none for this long after that, or for twice its last latency.
 STORE_SILENCE_SECONDS = 3.0

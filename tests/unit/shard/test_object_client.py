@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import socket
+import threading
 import time
 
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.shard import object_client
+from egressgate.shard import object_silence
 from egressgate.shard.object_client import BucketClient
 from egressgate.storage.interfaces import ObjectStoreError
 from tests.support.object_store import SECRET_KEY, StoreResponse, confine_clients, serve_object_store
@@ -87,24 +88,24 @@ def test_google_store_gets_each_object_in_one_xml_upload(tmp_path):
     with serve_object_store(tmp_path, requests.append) as template:
         query = template.partition("?")[2].replace("&region=us-east-1", "")
         asyncio.run(use_object(BucketClient(f"gs://anonymous@bucket/prefix?{query}", "shard-0")))
-    assert [request.method for request in requests if request.body] == ["PUT"]
+    assert [request.method for request in requests if request.body == b"chunks"] == ["PUT"]
 
 
 def test_failed_put_is_not_repeated_under_its_key(tmp_path):
-    methods = []
+    paths = []
 
     def refuse_request(request):
-        methods.append(request.method)
+        paths.append(request.path)
         return StoreResponse(503)
 
     with serve_object_store(tmp_path, refuse_request) as template, pytest.raises(ObjectStoreError):
         asyncio.run(BucketClient(template.format("bucket"), "shard-0").put_object("key", b"data"))
-    assert methods.count("PUT") == 1
+    assert paths.count("bucket/shard-0/key") == 1
 
 
 def test_silent_store_is_named_before_the_timeout_of_a_request(monkeypatch):
-    monkeypatch.setattr(object_client, "STORE_TIMEOUT_SECONDS", 30)
-    monkeypatch.setattr(object_client, "STORE_SILENCE_SECONDS", 0.1)
+    monkeypatch.setattr(object_silence, "STORE_TIMEOUT_SECONDS", 30)
+    monkeypatch.setattr(object_silence, "STORE_SILENCE_SECONDS", 0.1)
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         confine_clients(port := listener.getsockname()[1]),
@@ -114,20 +115,48 @@ def test_silent_store_is_named_before_the_timeout_of_a_request(monkeypatch):
             asyncio.run(client.read_object("key"))
 
 
-@pytest.mark.parametrize("slow_methods", [{"PUT"}, {"PUT", "GET"}], ids=["long-put", "slow-store"])
-def test_slow_store_takes_a_put(slow_methods, tmp_path, monkeypatch):
+@pytest.mark.parametrize("slow_text", ["/key-", "/"], ids=["long-put", "slow-store"])
+def test_slow_store_takes_a_put(slow_text, tmp_path, monkeypatch):
     """If every reply is slow, the client must first learn that latency."""
 
     async def put_objects(client):
-        for index in range(20):
+        for index in range(100):
             with contextlib.suppress(ObjectStoreError):
                 return await client.put_object(f"key-{index}", b"data")
         pytest.fail("every put has failed")
 
-    monkeypatch.setattr(object_client, "STORE_SILENCE_SECONDS", 0.2)
-    monkeypatch.setattr(object_client, "STORE_PROBE_SECONDS", 0.1)
-    with serve_object_store(tmp_path, lambda request: time.sleep(request.method in slow_methods)) as template:
+    monkeypatch.setattr(object_silence, "STORE_SILENCE_SECONDS", 0.2)
+    monkeypatch.setattr(object_silence, "STORE_PROBE_SECONDS", 0.1)
+    with serve_object_store(tmp_path, lambda request: time.sleep(slow_text in request.path)) as template:
         asyncio.run(put_objects(BucketClient(template.format("bucket"), "shard-0")))
+
+
+def test_store_that_holds_only_writes_is_named_before_the_timeout(tmp_path, monkeypatch):
+    async def read_and_write(client):
+        put = asyncio.create_task(client.put_object("key", b"data"))
+        while not put.done():
+            await client.read_object("key")
+        await put
+
+    def hold_write(request):
+        is_finished.wait(None if request.method == "PUT" else 0.05)
+
+    is_finished = threading.Event()
+    monkeypatch.setattr(object_silence, "STORE_TIMEOUT_SECONDS", 30)
+    monkeypatch.setattr(object_silence, "STORE_SILENCE_SECONDS", 0.1)
+    with serve_object_store(tmp_path, hold_write) as template, contextlib.ExitStack() as stack:
+        stack.callback(is_finished.set)
+        with pytest.raises(ObjectStoreError, match="the payload store s3://bucket answers no write"):
+            asyncio.run(read_and_write(BucketClient(template.format("bucket"), "shard-0")))
+
+
+@pytest.mark.parametrize("character", "/?#")
+@pytest.mark.parametrize("template", ["s3://dummy:{}@bucket/prefix", "abfs://dummy:{}@127.0.0.1:1/bucket"])
+def test_secret_that_is_not_percent_encoded_is_refused_and_never_quoted(template, character):
+    """A part of it would become the store's name, which sites get in every error."""
+    with pytest.raises(InputError, match="payload_uri is invalid") as caught:
+        BucketClient(template.format(f"{SECRET_KEY}{character}{SECRET_KEY}"), "shard-0")
+    assert SECRET_KEY not in str(caught.value)
 
 
 def test_absent_bucket_refuses_a_write(server):
@@ -138,7 +167,7 @@ def test_absent_bucket_refuses_a_write(server):
 
 @pytest.mark.parametrize(("is_listening", "reason"), [(False, "Connection refused"), (True, "within 2 s")])
 def test_absent_or_silent_store_is_named_without_credentials(is_listening, reason, monkeypatch):
-    monkeypatch.setattr(object_client, "STORE_TIMEOUT_SECONDS", 2 if is_listening else 60)
+    monkeypatch.setattr(object_silence, "STORE_TIMEOUT_SECONDS", 2 if is_listening else 60)
     with socket.socket() as listener:
         listener.bind(("127.0.0.1", 0))
         if is_listening:

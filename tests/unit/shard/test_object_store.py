@@ -417,3 +417,17 @@ async def test_read_from_a_silent_store_fails_after_one_request(vendor):
     ):
         await read_as_operator(vendor, index, range(1))
     assert read_object.call_count == 1
+
+
+@simulate_vendor(site_count=1)
+async def test_shard_that_is_restored_to_before_its_move_stores_no_second_copy(vendor):
+    index = await deliver_wide_night(vendor)
+    payload = get_payload(vendor.sites[0], index)[1]
+    await wait_until(lambda: len(list_holders(vendor, payload)) == 3)
+    backups, store = [host.drive.take_backup() for host in vendor.shards[0]], await use_store(vendor)
+    await wait_until(lambda: not list_holders(vendor, payload))
+    for host, backup in zip(vendor.shards[0], backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(vendor.shards[0])
+    await wait_until(lambda: not list_holders(vendor, payload))
+    assert count_stored_bytes(store) == PAYLOAD_SIZE_BYTES
