@@ -49,8 +49,9 @@ from egressgate.node.event_loop import run_event_loop
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.export_settings import refuse_exported_files
+from egressgate.releaser.packed_totals import QueryTotals
 from egressgate.releaser.reports import DECLINED_REASON, DryRunReport, Release, ReleaseReport
-from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.results import Diagnostics, ReadTotals
 from egressgate.releaser.schema_checks import (
     check_table_schemas,
     check_vector_types,
@@ -66,12 +67,13 @@ from egressgate.releaser.sending.manual_days import (
 )
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
 from egressgate.releaser.sending.roster_confirmation import RosterConfirmation
-from egressgate.releaser.sending.totals_sender import TotalsSender
+from egressgate.releaser.sending.totals_sender import TotalsSender, needs_chunks
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.stores.client_calls import ClientCalls
 from egressgate.releaser.stores.marker import check_base_version
 from egressgate.releaser.stores.store import FileEntry
+from egressgate.releaser.summed_tables import unpack_totals
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
@@ -305,7 +307,7 @@ class ReleaseClient:
         totals, attempt_id = dict.fromkeys(names, b""), self.create_attempt_id()
         request = _build_request(encoded_plan, totals, window, base_version, wait_for, attempt_id)
         deadline = asyncio.get_running_loop().time() + timeout_seconds
-        report = await self._submit_request(request, encoded_plan, deadline)
+        report = await self._submit_request(request, totals, encoded_plan, deadline)
         return msgspec.structs.replace(report, warnings=[warning])
 
     async def _find_files(
@@ -346,7 +348,7 @@ class ReleaseClient:
             planned_names = [name for name in query_names if name not in dropped]
             if dropped and not planned_names:
                 request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
-                return await self._submit_request(request, encoded_plan, deadline)
+                return await self._submit_request(request, dropped, encoded_plan, deadline)
             warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
             if (due_plan := encode_due_plan(encoded_plan, window, planned_names)) is None:
                 return ReleaseReport(site=self.config.site, window=window, releases=[], warnings=warnings)
@@ -362,15 +364,14 @@ class ReleaseClient:
                     due_plan, files, planned_names, options=self._read_options, approved_plan=encoded_plan
                 )
             )
-            request = _build_request(
-                encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
-            )
+            payloads = {**totals.payloads, **dropped}
+            request = _build_request(encoded_plan, payloads, window, base_version, wait_for, attempt_id)
             if ledger is not None:
                 await self._record_files(ledger, request, files.entries)
             deadline = loop.time() + remaining_seconds
             try:
                 with policy_scope:
-                    report = await self._submit_request(request, encoded_plan, deadline)
+                    report = await self._submit_request(request, payloads, encoded_plan, deadline)
             except ConflictError:
                 continue  # The owner changed the plan or the pinned policy while the files were read.
             await self._record_first_release(report, attempt_id)
@@ -404,7 +405,11 @@ class ReleaseClient:
             await asyncio.to_thread(record_first_release, path, report.window, attempt_id, min(releases))
 
     async def prepare_totals(
-        self, encoded_plan: bytes, payloads: Mapping[str, bytes], window: datetime.date, lead_seconds: float
+        self,
+        encoded_plan: bytes,
+        payloads: Mapping[str, QueryTotals],
+        window: datetime.date,
+        lead_seconds: float,
     ) -> None:
         """Let the gate noise and replicate totals of over 128 KiB now. Nothing is logged or charged.
 
@@ -419,7 +424,7 @@ class ReleaseClient:
         sender = self._prepared_senders[window] = self._create_sender(payloads)
         await sender.prepare_release(window, compute_digest(encoded_plan), lead_seconds)
 
-    def _create_sender(self, payloads: Mapping[str, bytes]) -> TotalsSender:
+    def _create_sender(self, payloads: Mapping[str, QueryTotals]) -> TotalsSender:
         return TotalsSender(
             self._get_gate(), dict(payloads), self._random, self._confirmation.renew_if_expired
         )
@@ -427,7 +432,7 @@ class ReleaseClient:
     async def submit_totals(
         self,
         encoded_plan: bytes,
-        payloads: Mapping[str, bytes],
+        payloads: Mapping[str, QueryTotals],
         window: datetime.date,
         *,
         base_version: int | None = None,
@@ -446,7 +451,7 @@ class ReleaseClient:
         request = _build_request(
             encoded_plan, payloads, window, base_version, wait_for, attempt_id or self.create_attempt_id()
         )
-        return await self._submit_request(request, encoded_plan, deadline, downloads_values)
+        return await self._submit_request(request, payloads, encoded_plan, deadline, downloads_values)
 
     async def dry_run(
         self,
@@ -473,7 +478,7 @@ class ReleaseClient:
         time_seconds = max(ledger.time, time_seconds)
         ledger = ledger.advance_time(time_seconds)
         encoded_plan = _require_plan(ledger.plan)
-        query_names, totals = tuple(query_names), Totals({}, Diagnostics(0, 0, 0, {}))
+        query_names, totals = tuple(query_names), ReadTotals({}, Diagnostics(0, 0, 0, {}))
         if (due_plan := encode_due_plan(encoded_plan, window, query_names)) is not None:
             totals = await calls.close_if_cancelled(
                 compute_totals_in_thread(
@@ -554,7 +559,12 @@ class ReleaseClient:
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
-        self, request: ReleaseRequest, encoded_plan: bytes, deadline: float, downloads_values: bool = True
+        self,
+        request: ReleaseRequest,
+        payloads: Mapping[str, QueryTotals],
+        encoded_plan: bytes,
+        deadline: float,
+        downloads_values: bool = True,
     ) -> ReleaseReport:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
         loop = asyncio.get_running_loop()
@@ -562,8 +572,8 @@ class ReleaseClient:
         replies: dict[str, ReleaseReply] = {}  # By query: the one that proves its release.
         final_statuses = ("refused", "delivered", "lost", "unconfirmed", request.wait_for)
         sender = self._prepared_senders.pop(request.window, None)
-        if sender is None or not sender.has_totals(request.totals):
-            sender = self._create_sender(request.totals)
+        if sender is None or not sender.has_totals(payloads):
+            sender = self._create_sender(payloads)
         first_deadline = deadline
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
@@ -657,7 +667,7 @@ def _check_window(window: datetime.date) -> None:
 
 def _build_request(
     encoded_plan: bytes,
-    payloads: Mapping[str, bytes],
+    payloads: Mapping[str, QueryTotals],
     window: datetime.date,
     base_version: int | None,
     wait_for: WaitFor,
@@ -667,10 +677,11 @@ def _build_request(
         raise InputError("there are no totals to release")
     _check_window(window)
     check_base_version(base_version)
+    is_chunked = needs_chunks(payloads)  # Then a `TotalsSender` has the values.
     return ReleaseRequest(
         window=window,
         plan_sha256=compute_digest(encoded_plan),
-        totals=dict(payloads),
+        totals={name: b"" if is_chunked else unpack_totals(payload) for name, payload in payloads.items()},
         attempt_id=attempt_id,
         base_version=base_version,
         wait_for=wait_for,

@@ -1,11 +1,13 @@
 """What a pass over the outcome files produces. Nothing here is noised, so nothing here may leave the site."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
 
 import msgspec
 
 from egressgate.releaser.causes import Cause
+from egressgate.releaser.packed_totals import QueryTotals
 
 
 class RowStatus(IntEnum):
@@ -103,4 +105,12 @@ class Totals:
     """The clipped, un-noised totals of each query in payload format, in plan order."""
 
     payloads: dict[str, bytes] = field(repr=False)
+    diagnostics: Diagnostics = field(repr=False)
+
+
+@dataclass(frozen=True)
+class ReadTotals:
+    """Like `Totals`, but those of a summed table stay packed until they are sent."""
+
+    payloads: Mapping[str, QueryTotals] = field(repr=False)
     diagnostics: Diagnostics = field(repr=False)

@@ -8,16 +8,18 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.packed_totals import PackedTotals, QueryTotals
 from egressgate.releaser.parts.summed_format import (
+    BLOCK_SIZE_BYTES,
     PartScope,
     SummedIndex,
     UnitRules,
     get_summed_part_name,
     read_index,
-    read_section,
+    read_packed_section,
 )
 from egressgate.releaser.readers.segments import attribute_errors
-from egressgate.releaser.results import Diagnostics, QueryDiagnostics, Totals
+from egressgate.releaser.results import Diagnostics, QueryDiagnostics, ReadTotals
 from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
 from egressgate.releaser.sources.files import FileListing, OutcomeFile
 from egressgate.releaser.stores.concurrency import check_cancellation
@@ -32,7 +34,7 @@ def read_summed_table(
     options: ReadOptions,
     causes: CauseCounter,
     cancellation: Event | None,
-) -> Totals:
+) -> ReadTotals:
     """`queries` and `files` are those of one summed table. A query that the part lacks has a total of zero.
 
     Whether the part or any other file exists depends on single rows, so each mismatch is only a `Cause`.
@@ -48,7 +50,8 @@ def read_summed_table(
         causes.add_anomalies(
             [Anomaly(Cause.UNSUMMED_FILE, f"table {table!r}", len(other_paths))], other_paths[0]
         )
-    payloads = {query.name: PayloadBuffer(VALUE_SIZE_BYTES * query.size) for query in queries}
+    # These zeros take no memory.
+    payloads: dict[str, QueryTotals] = {query.name: bytes(VALUE_SIZE_BYTES * query.size) for query in queries}
     diagnostics = dict.fromkeys(payloads, QueryDiagnostics(0, {}, 0, 0))
     unit_count, unmatched_tables = 0, []
     for part in _check_part_names(parts, table):
@@ -68,10 +71,11 @@ def read_summed_table(
                     causes.add_anomalies([Anomaly(Cause.UNSUMMED_QUERY, f"query {query.name!r}")], part.path)
                     continue
                 with attribute_errors(part):
-                    read_section(read_range, summed.totals, payloads[query.name].view, pool)
+                    blocks = read_packed_section(read_range, summed.totals, pool)
+                payloads[query.name] = PackedTotals(blocks, BLOCK_SIZE_BYTES, summed.totals.size_bytes)
                 diagnostics[query.name] = summed.diagnostics
-    return Totals(
-        {name: payload.take_bytes() for name, payload in payloads.items()},
+    return ReadTotals(
+        payloads,
         Diagnostics(
             len(parts),
             unit_count,
@@ -81,6 +85,13 @@ def read_summed_table(
             unmatched_tables=unmatched_tables,
         ),
     )
+
+
+def unpack_totals(totals: QueryTotals) -> bytes:
+    if not isinstance(totals, PackedTotals):
+        return totals
+    totals.unpack_range(0, (payload := PayloadBuffer(len(totals))).view)
+    return payload.take_bytes()
 
 
 def _has_same_units(rules: UnitRules, options: ReadOptions) -> bool:

@@ -27,7 +27,7 @@ from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
 from egressgate.releaser.readers.segments import list_segments, read_segments, refuse_summed_parts
 from egressgate.releaser.register import UNREGISTERED_STATUS, UnitRegister, load_register
-from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
+from egressgate.releaser.results import Diagnostics, QueryDiagnostics, ReadTotals, RowStatus, Totals
 from egressgate.releaser.schema_checks import (
     check_table_schemas,
     check_vector_types,
@@ -47,7 +47,7 @@ from egressgate.releaser.sources.files import (
     find_outcome_files,
 )
 from egressgate.releaser.stores.concurrency import check_cancellation
-from egressgate.releaser.summed_tables import read_summed_table
+from egressgate.releaser.summed_tables import read_summed_table, unpack_totals
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout, compile_unit_layout
 from egressgate.releaser.sums.part_hashing import attach_part_digests, create_part_digests
@@ -111,7 +111,10 @@ def compute_totals(
     files = find_outcome_files(
         outcomes, window=window, allow_partial=allow_partial, summed_tables=options.summed_table_names
     )
-    return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
+    totals = compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
+    return Totals(
+        {name: unpack_totals(payload) for name, payload in totals.payloads.items()}, totals.diagnostics
+    )
 
 
 async def compute_totals_in_thread(
@@ -121,7 +124,7 @@ async def compute_totals_in_thread(
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
     approved_plan: bytes | None = None,
-) -> Totals:
+) -> ReadTotals:
     """Run `compute_file_totals` off the event loop. If this is cancelled, reading stops at the next batch."""
     cancellation = threading.Event()
     try:
@@ -148,7 +151,7 @@ def compute_file_totals(
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
     approved_plan: bytes | None = None,
-) -> Totals:
+) -> ReadTotals:
     """Like `compute_totals`, for files that are already listed. Each query reads its own table.
 
     If `encoded_plan` has only the queries that are due, `approved_plan` is the plan with all of them.
@@ -212,13 +215,13 @@ def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
 
 
 def _merge_totals(
-    totals_by_table: dict[str | None, Totals],
+    totals_by_table: dict[str | None, ReadTotals],
     plan: Plan,
     queries: Iterable[Query],
     files: FileListing,
     options: ReadOptions,
     causes: CauseCounter,
-) -> Totals:
+) -> ReadTotals:
     payloads, query_diagnostics = {}, {}
     for query in queries:
         totals = totals_by_table[query.table]
@@ -244,7 +247,7 @@ def _merge_totals(
         causes=causes.get_counts(),
         **{field: sum(getattr(each, field) for each in tables) for field in _TABLE_COUNT_FIELDS},
     )
-    return Totals(payloads, diagnostics)
+    return ReadTotals(payloads, diagnostics)
 
 
 def _compute_table_totals(
@@ -256,7 +259,7 @@ def _compute_table_totals(
     options: ReadOptions,
     register: UnitRegister | None,
     causes: CauseCounter,
-) -> Totals:
+) -> ReadTotals:
     """`encoded_plan` has only the queries of one table, and `files` only its files."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     segments = list_segments(files, layout)
@@ -341,7 +344,7 @@ def _compute_table_totals(
     causes.add_anomalies(nested_units.list_anomalies())
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
-    return Totals(
+    return ReadTotals(
         payloads={query.name: sums.results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
             len(files),

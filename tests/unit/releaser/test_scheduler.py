@@ -19,7 +19,7 @@ from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
-from egressgate.releaser.results import Totals
+from egressgate.releaser.results import ReadTotals, Totals
 from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.sealing import seal_outcomes
 from egressgate.releaser.sources.files import FileListing
@@ -94,7 +94,7 @@ def test_send_time_does_not_follow_the_time_spent_reading(
 ) -> None:
     async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
         result = function(*arguments, **options)
-        await asyncio.sleep(read_seconds if isinstance(result, Totals) else 0)
+        await asyncio.sleep(read_seconds if isinstance(result, ReadTotals) else 0)
         return result
 
     async def scenario(site: ClientSite) -> None:

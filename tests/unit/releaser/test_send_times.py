@@ -14,7 +14,7 @@ from egressgate.api.gate import GET_ROSTER, RELEASE
 from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.results import Totals
+from egressgate.releaser.results import ReadTotals
 from egressgate.releaser.scheduling.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 from egressgate.signedlog.outbound import Outbound
@@ -58,7 +58,7 @@ def record_request_times(site: ClientSite) -> dict[str, float]:
 def delay_reading(monkeypatch: pytest.MonkeyPatch, read_seconds: float) -> None:
     async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
         result = function(*arguments, **options)
-        await asyncio.sleep(read_seconds if isinstance(result, Totals) else 0)
+        await asyncio.sleep(read_seconds if isinstance(result, ReadTotals) else 0)
         return result
 
     monkeypatch.setattr("asyncio.to_thread", run_slowly)

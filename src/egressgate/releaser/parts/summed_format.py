@@ -11,7 +11,7 @@ import hmac
 import itertools
 import struct
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from typing import Annotated, BinaryIO, NamedTuple, TypeVar
 
@@ -28,12 +28,12 @@ from egressgate.releaser.stores.table_paths import TABLES_DIRECTORY_NAME
 from egressgate.tlog.keys import SigningKey, VerifierKey
 
 SUMMED_PART_FORMAT = 1
+BLOCK_SIZE_BYTES = 4 * 2**20  # Before packing.
 UNIT_HASH_SIZE_BYTES, ROW_ID_SIZE_BYTES = 16, 8  # A unit record has both, in this order.
 UNIT_RECORD_SIZE_BYTES = UNIT_HASH_SIZE_BYTES + ROW_ID_SIZE_BYTES
 
 _MAGIC = b"EGPS"
 _SIGNATURE_PREFIX = b"egressgate summed part\n"
-_BLOCK_SIZE_BYTES = 4 * 2**20
 _MAX_INDEX_SIZE_BYTES = 16 * 2**20
 _MAX_PENDING_BLOCK_COUNT = 8
 # The magic, the format, the size of the index, its signature, and 8 bytes for `add_nonce`.
@@ -70,7 +70,7 @@ class UnitRules(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class PartBlock(msgspec.Struct, frozen=True, kw_only=True):
-    size_bytes: Annotated[int, msgspec.Meta(ge=1, le=_BLOCK_SIZE_BYTES)]
+    size_bytes: Annotated[int, msgspec.Meta(ge=1, le=BLOCK_SIZE_BYTES)]
     sha256: str
 
 
@@ -127,7 +127,7 @@ def write_sections(file: BinaryIO, contents: Sequence[memoryview], executor: Exe
         return data, PartBlock(size_bytes=len(data), sha256=_hash_block(data))
 
     # They are aligned, for `O_DIRECT`. Each is free again once its block is written.
-    buffer_size_bytes = max(1, min(_BLOCK_SIZE_BYTES, max(map(len, contents))))
+    buffer_size_bytes = max(1, min(BLOCK_SIZE_BYTES, max(map(len, contents))))
     buffers = itertools.cycle(allocate_buffer(buffer_size_bytes) for _ in range(_MAX_PENDING_BLOCK_COUNT + 1))
     sections: list[PartSection] = []
     for content in contents:
@@ -179,18 +179,43 @@ def read_index(read_range: ReadRange, size_bytes: int, key: VerifierKey, scope: 
 
 def read_section(read_range: ReadRange, section: PartSection, output: memoryview, executor: Executor) -> None:
     """Fill `output` in the order of the file. Raise InputError unless every block has its signed digest."""
+    _read_blocks(read_range, section, _divide_blocks(output), unpack_values, executor)
 
-    def unpack_block(data: bytes | memoryview, block: PartBlock, values: memoryview) -> None:
+
+def read_packed_section(read_range: ReadRange, section: PartSection, executor: Executor) -> list[memoryview]:
+    """Like `read_section`, but return the packed blocks. Each but the last unpacks to `BLOCK_SIZE_BYTES`."""
+
+    def copy_block(data: bytes | memoryview, output: memoryview) -> None:
+        output[:] = data
+
+    buffer = allocate_buffer(section.end_offset - section.offset)
+    blocks = [buffer[start:end] for start, end in _list_block_ranges(section, 0)]
+    _read_blocks(read_range, section, blocks, copy_block, executor)
+    return blocks
+
+
+def _read_blocks(
+    read_range: ReadRange,
+    section: PartSection,
+    outputs: Iterable[memoryview],
+    store_block: Callable[[bytes | memoryview, memoryview], None],
+    executor: Executor,
+) -> None:
+    def verify_block(data: bytes | memoryview, block: PartBlock, output: memoryview) -> None:
         if _hash_block(data) != block.sha256:
             raise InputError("a block of the summed part does not match its signed digest, so it is damaged")
-        unpack_values(data, values)
+        store_block(data, output)
 
-    offsets = itertools.accumulate((block.size_bytes for block in section.blocks), initial=section.offset)
-    ranges = zip(itertools.pairwise(offsets), section.blocks, _divide_blocks(output), strict=True)
+    ranges = zip(_list_block_ranges(section, section.offset), section.blocks, outputs, strict=True)
     tasks = (
-        executor.submit(unpack_block, read_range(*span), block, values) for span, block, values in ranges
+        executor.submit(verify_block, read_range(*span), block, output) for span, block, output in ranges
     )
     deque(_collect_results(tasks), maxlen=0)
+
+
+def _list_block_ranges(section: PartSection, offset: int) -> list[tuple[int, int]]:
+    sizes_bytes = (block.size_bytes for block in section.blocks)
+    return list(itertools.pairwise(itertools.accumulate(sizes_bytes, initial=offset)))
 
 
 def _collect_results(tasks: Iterator[Future[_Result]]) -> Iterator[_Result]:
@@ -202,7 +227,7 @@ def _collect_results(tasks: Iterator[Future[_Result]]) -> Iterator[_Result]:
 
 
 def _divide_blocks(content: memoryview) -> Iterator[memoryview]:
-    return (content[start : start + _BLOCK_SIZE_BYTES] for start in range(0, len(content), _BLOCK_SIZE_BYTES))
+    return (content[start : start + BLOCK_SIZE_BYTES] for start in range(0, len(content), BLOCK_SIZE_BYTES))
 
 
 def _hash_block(block: bytes | memoryview) -> str:

@@ -32,7 +32,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.export_settings import refuse_exported_files
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, MIN_MEMORY_LIMIT_MIB, ReadOptions
 from egressgate.releaser.register import is_current_entry, list_register_entries
-from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.results import Diagnostics, ReadTotals
 from egressgate.releaser.scheduling.catch_up import displaces_own_day
 from egressgate.releaser.scheduling.past_days import (
     PastDayMonitor,
@@ -78,7 +78,7 @@ class _PreparedDay:
     register_entries: list[FileEntry]
     listing_seconds: float
     read_seconds: float  # Including the listing.
-    totals: Totals
+    totals: ReadTotals
 
 
 def _count_held_mib(days: list[_PreparedDay]) -> int:

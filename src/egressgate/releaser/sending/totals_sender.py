@@ -19,6 +19,7 @@ from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT, MAX_TOTAL
 from egressgate.privacy._payload import pack_values
 from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
+from egressgate.releaser.packed_totals import PackedTotals, QueryTotals
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks
 from egressgate.transport.transfer_window import TotalsWindow
 
@@ -35,7 +36,7 @@ class _TotalsContent(NamedTuple):
     sha256: str  # It only seeds the backoff.
 
 
-def needs_chunks(totals: Mapping[str, bytes]) -> bool:
+def needs_chunks(totals: Mapping[str, QueryTotals]) -> bool:
     return sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
 
 
@@ -49,7 +50,7 @@ class TotalsSender:
     def __init__(
         self,
         gate: VouchedGroupClient,
-        totals: dict[str, bytes],
+        totals: Mapping[str, QueryTotals],
         random_source: random.Random,
         confirm_roster: Callable[[float], Awaitable[None]] = lambda _: asyncio.sleep(0),
     ) -> None:
@@ -64,7 +65,7 @@ class TotalsSender:
             sizes_bytes = {query: len(data) for query, data in totals.items()}
             self._upload = TotalsUpload(reading_id=random_source.randbytes(16), sizes_bytes=sizes_bytes)
 
-    def has_totals(self, totals: Mapping[str, bytes]) -> bool:
+    def has_totals(self, totals: Mapping[str, QueryTotals]) -> bool:
         """Return whether `totals` are this reading's own objects."""
         return totals.keys() == self._totals.keys() and all(
             data is self._totals[query] for query, data in totals.items()
@@ -114,15 +115,16 @@ class TotalsSender:
 
     async def _compute_digest(self) -> str:
         digest = hashlib.sha256()
-        for data in self._totals.values():
-            for offset in range(0, len(data), CHUNK_SIZE_BYTES):
-                digest.update(memoryview(data)[offset : offset + CHUNK_SIZE_BYTES])
-                await asyncio.sleep(0)  # The caller's other tasks keep running.
+        buffer = allocate_buffer(CHUNK_SIZE_BYTES)
+        for index in range(count_chunks(sum(map(len, self._totals.values())))):
+            digest.update(self._read_chunks(range(index, index + 1), buffer))
+            await asyncio.sleep(0)  # The caller's other tasks keep running.
         return digest.hexdigest()
 
     async def _upload_totals(self, upload: TotalsUpload, timeout_seconds: float) -> None:
         content = _TotalsContent(sum(upload.sizes_bytes.values()), upload.reading_id.hex())
         idle_buffers: list[memoryview] = []  # New pages would cost more than the packing.
+        unpacking_buffer = allocate_buffer(_MAX_RANGE_BYTES)
 
         async def send_range(chunks: range) -> list[int]:
             message = TotalsChunks(
@@ -130,12 +132,14 @@ class TotalsSender:
                 size_bytes=content.size_bytes,
                 sha256=upload.sha256,
                 start=chunks.start,
-                data=self._read_chunks(chunks),
+                data=self._read_chunks(chunks, unpacking_buffer),
             )
             has_whole_values = not (chunks.start * CHUNK_SIZE_BYTES | len(message.data)) % VALUE_SIZE_BYTES
             buffer = idle_buffers.pop() if idle_buffers else allocate_buffer(_MAX_RANGE_BYTES)
             if has_whole_values and not upload.sha256:
                 message = _pack_message(message, buffer)
+            else:  # The next range overwrites `unpacking_buffer`.
+                message = replace(message, data=memoryview(bytes(message.data)))
             reply = await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)
             idle_buffers.append(buffer)
             return reply.indexes
@@ -146,11 +150,17 @@ class TotalsSender:
         )
         await upload_chunks(content, send_range, timeout_seconds, window=window)
 
-    def _read_chunks(self, chunks: range) -> memoryview:
-        """Return `chunks` of the concatenated totals. Those of a single query are not copied."""
-        start, end, parts = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES, []
+    def _read_chunks(self, chunks: range, buffer: memoryview) -> memoryview:
+        """Return `chunks` of the concatenated totals, in `buffer` unless one `bytes` object has them all."""
+        start, end, size_bytes = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES, 0
         for data in self._totals.values():
-            if part := memoryview(data)[max(start, 0) : max(end, 0)]:
-                parts.append(part)
+            if span := range(len(data))[max(start, 0) : max(end, 0)]:
+                output = buffer[size_bytes : (size_bytes := size_bytes + len(span))]
+                if isinstance(data, PackedTotals):
+                    data.unpack_range(span.start, output)
+                elif len(span) == end - start:
+                    return memoryview(data)[start:end]
+                else:
+                    output[:] = memoryview(data)[span.start : span.stop]
             start, end = start - len(data), end - len(data)
-        return parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+        return buffer[:size_bytes]
