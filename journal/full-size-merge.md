@@ -12,10 +12,10 @@ Rounds 1 to 4 timed `model init` of that size, once each on a machine with a loa
 | 1 | The leader's event loop was busy for 10 s: 3 ms for each request of 512 KiB, with a thread handover for each | Ranges of 4 MiB to the followers and the shard, hashed in threads | 11.8 to 5.5 s |
 | 2 | All files ended together, and the shard copied them while the leader was idle | Three files at a time, not six | 5.5 to 4.7 s |
 | 3 | The shard's files grew by 128 MiB/s, which is a site's share of it | The model log has its own share | 4.7 to 3.7 s |
-| 4 | The leader's loop needs 3.5 s of the whole 5.6 | It copies a large file while the next ones arrive | Only measured together with rounds 6 and 7 |
+| 4 | The leader's loop needs 3.5 s of the whole 5.6 | It copies a large file while the next ones arrive | None; see below |
 | 5 | A reader spent a third of its time in the kernel, with no request in flight | It computes in a thread, with a second buffer, and reads 8 ranges at once, not 4 | Verification: 17.3 to 13.4 s, together with the state's update in place |
-| 6 | Eight readers each chose one of three replicas at random, and never an ingest node | Their 64 streams take the nodes in turn | Only measured together with rounds 4 and 7 |
-| 7 | The parent's model took 0.7 s before the pass, and the upload had short ranges | The pass starts after that model's header, and the upload has ranges of 4 MiB | Only measured together with rounds 4 and 6 |
+| 6 | Eight readers each chose one of three replicas at random, and never an ingest node | Their 64 streams take the nodes in turn | Verification: 13.0 to 10.7 s, together with round 7 |
+| 7 | The parent's model took 0.7 s before the pass, and the upload had short ranges | The pass starts after that model's header, and the upload has ranges of 4 MiB | The upload alone: 1.7 to 1.3-1.6 s |
 
 `weekly_merge --values 41943040 --tensors 448 --nights 1 --dtype bfloat16` ran alternately on a quiet machine of 32 cores, with the nodes' files on tmpfs. The shard had its default there, two workers for each replica.
 
@@ -23,8 +23,11 @@ Rounds 1 to 4 timed `model init` of that size, once each on a machine with a loa
 | --- | --- | --- | --- |
 | Before | 25.4, 34.0, 28.5 | 16.4, 23.5, 17.3 | 2,540 |
 | Rounds 1 to 3, and 5 | 19.5, 19.2, 23.2 | 11.6, 13.4, 13.8 | 2,834 |
+| The same, in a second comparison | 21.3, 18.8, 18.5 | 13.4, 12.4, 13.0 | 2,832 |
+| All rounds | 18.4, 16.8, 18.2 | 10.8, 10.7, 10.7 | 2,852 |
 
-The host withheld CPU time during the second run of the first row.
+The host withheld CPU time during the second run of the first row. Verification meets the target, at 1.4 times the roofline, and the merge misses it, at 2.3.
+A merge exceeded its verification by 5.5 to 7.9 s without round 4, and by 6.1 to 7.6 s with it. So that round, commit `229676f1`, was removed after these runs.
 
 ## What failed, or was not built
 
@@ -59,7 +62,7 @@ A publication that adds a definition still holds both: 2,767 MiB for a change of
 ## What stands in the way
 
 - A shard's worker needs 3.2 ns of CPU for a byte: it reads, hashes, encodes and encrypts it. Six workers therefore need over 7 s.
-- The leader's one event loop receives a version once and sends it three times, and Adam's state triples that.
+- The leader's one event loop receives a version once and sends it three times, which takes about 7 s of a merge. Adam's state triples the bytes.
 - The interpreter, the sites' entries and the readers' start precede the first payload.
 - These runs needed one pass. An outlier adds one, and so does a clipped site.
 

@@ -6,7 +6,6 @@ import dataclasses
 import errno
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any
 from unittest.mock import patch
 
 import numpy as np
@@ -14,7 +13,6 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.inspection import fetch_model, recompute_version
-from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.versions import initialize_model, merge_releases, revert_model
 from egressgate.api import model_log, shard, vendor
@@ -23,7 +21,6 @@ from egressgate.errors import RefusedError, UnavailableError
 from egressgate.limits import MAX_CHUNK_REQUEST_BYTES, MAX_DELIVERY_REQUEST_BYTES
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
-from egressgate.modellog import version_writer
 from egressgate.privacy.plan import decode_plan
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.orphan_files import SWEEP_INTERVAL_SECONDS
@@ -442,23 +439,3 @@ def test_mirror_gets_the_longest_ranges_that_its_proxy_accepts(max_body_bytes: i
         assert max_body_bytes / 3 < max(sizes_bytes)
 
     run_simulation(add_version())
-
-
-@simulate_deployment
-async def test_large_file_is_copied_once_and_before_the_submission(
-    deployment: Deployment, _: SiteClients
-) -> None:
-    traffic, submit_record = Traffic(deployment), ModelLogClient._submit_record
-
-    async def submit_after_copies(*arguments: Any) -> None:
-        hosts = (*Operator(deployment).hosts, *deployment.shard_hosts)
-        await wait_until(lambda: all(map(list_file_paths, hosts)))
-        await submit_record(*arguments)
-
-    with (
-        patch.object(version_writer, "MIN_BYTES_PER_TRANSFER", MODEL_SIZE_BYTES),
-        patch.object(ModelLogClient, "_submit_record", submit_after_copies),
-    ):
-        await start_with_large_version(deployment)
-    assert 1 <= traffic.count_copies(shard.STAGE_MODEL_CHUNKS.path) < 1.05
-    await require_intact_pull(deployment)
