@@ -135,8 +135,8 @@ def test_faults_erasures_and_a_restored_shard_leave_exactly_the_retained_files(
         for site in scenario.sites
     ]
     assert any(log.erasures for log in histories[0].logs)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: not list_bucket_errors(histories, minio.read_objects()))
+    with contextlib.suppress(AssertionError):  # A repeated removal finds the writes that followed an erasure.
+        wait_until(lambda: not list_bucket_errors(histories, minio.read_objects()), 150)
     assert list_bucket_errors(histories, minio.read_objects()) == []
     assert not any(SECRET_KEY in path.read_text() for path in (cluster.directory / "logs").iterdir())
     assert SECRET_KEY not in scenario.recorder.path.read_text()

@@ -73,7 +73,7 @@ def draw_faults(nodes: Sequence[Node], start_time: float, duration_seconds: floa
                 faults.append(Fault(time, path_kind, targets, MAX_FAULT_SECONDS))
         elif kind in WORKER_KINDS:
             # A worker has no durable state, so the fault bound does not limit the number of replicas.
-            replicas = [node for node in candidates if node.role == "aggregator"]
+            replicas = [node for node in candidates if node.role in ("aggregator", "ingest")]
             sample = random_source.sample(replicas, random_source.randint(1, len(replicas)))
             faults.append(
                 Fault(time, kind, sample, random_source.uniform(MIN_FAULT_SECONDS, MAX_FAULT_SECONDS))

@@ -22,7 +22,7 @@ STORE_EXIT_POLL_SECONDS = 0.001
 MOVE_DELAY_SECONDS = CALL_TIMEOUT_SECONDS
 # Between two removals of a site's erased objects, because a paused worker can write one after the first.
 # Each lists all of the site's objects, so the interval doubles until its next erasure.
-OBJECT_REMOVAL_INTERVAL_SECONDS = 600.0
+OBJECT_REMOVAL_INTERVAL_SECONDS = 30.0
 MAX_OBJECT_REMOVAL_INTERVAL_SECONDS = 86_400.0
 # A site's delivery is late once it follows the time of day of its previous one by this much.
 DELIVERY_GRACE_SECONDS = 2 * 3600
