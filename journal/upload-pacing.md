@@ -59,3 +59,10 @@ That evidence was wrong three times, and each error gave a p99 of about 11 s, or
 - It counted the retransmissions to the dead machine. It now ends with the last acknowledgement.
 - It lasted for a minute, so one overflow in the start-up marked the link. It now applies only while it holds.
 - One lost first flight was over a fifth, and the call then slept through the link's recovery. It now needs a fifth of a chunk, and the call reads it twice a second.
+
+After these corrections, two nights had a p99 of 7.7 and 7.5 s, against 8.9 to 10.9 s before.
+
+## Left open
+
+- Jitter of over 30 ms looks like a queue. The least round trip of an interval would tell them apart, but the kernel reports only a smoothed one.
+- Without BBR, the pacing tied with none in the script: the last site took 7.4 to 10.1 s against 9.4 to 11.1 s.

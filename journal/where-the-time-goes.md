@@ -1,5 +1,35 @@
 # Where the time of an adapter night goes
 
+## 0.7.0 with paced uploads
+
+**Method.** As in the next section, at `50c04c33`, with [paced uploads](upload-pacing.md), and without a second fleet. The limit is 3.75 s. [The manual](../docs/performance.md#the-adapter-night) has every night, and the table shows the second.
+
+| Phase | Half had finished, s | 90% | All | Share until 90% had finished | The site is |
+| --- | --- | --- | --- | --- | --- |
+| Set-up and reading | 0.28 | 0.50 | 2.07 | 7.4% | computing |
+| The roster's proof | 0.44 | 0.72 | 2.12 | 3.1% | waiting for the witnesses |
+| Totals, noise and replication | 0.67 | 0.94 | 2.22 | 4.9% | sending, computing, and on disk |
+| Cosigning | 0.85 | 1.19 | 2.28 | 3.7% | waiting for the witnesses |
+| Entries to the shard | 1.09 | 1.59 | 2.37 | 5.3% | waiting for the shard |
+| Chunks to the shard | 3.79 | 4.51 | 5.53 | 50.8% | sending |
+| Finished | 3.79 | 4.52 | 5.53 | 24.0% | idle |
+
+The vendor's machines were 32 to 43% busy, and the sites' 23 to 49%. The uplinks offered 26, 658, 981, 935, 976, 1,040, 927, 641, 192 and 14 Mbit/s in successive half seconds.
+The long tail is 1.0 s. The last seven sites all had 4 Mbit/s and 250 ms, and their connections were sending for all but 0.04 s of their upload. **So the links are the bottleneck.**
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| p99 of 1.5 times the limit | 1.62, 1.38, 1.48, 1.79; with the first pacing on other machines, 1.43 to 1.51 | A first night reads 0.4 s longer. In the fourth, a site machine lost 56% of its time, and its uploads slowed without any loss, probably because the pacing took the emulated links' jitter for a queue |
+| 2 times with a slow machine | 1.56 | |
+| 2 times with a silent machine | 2.06, 1.99 | It fails after 3.1 s, gates repeat after 1.25 s, and the worst link then needs 3.2 s |
+| 1.1 copies | 1.06 to 1.08; with eight shards and 68 sites on one machine, 1.10 and 1.08 | |
+| 50 and 80 MB for each CPU second | Medians of 45 and 80, in nine rounds each | [Flat profiles](ingest-files.md#a-third-round-of-profiles) |
+| A large upload within 15%, and 30% behind nginx | Met, except at 1 Gbit/s and 20 ms: 0.97 to 1.40, and 1.32 to 1.92 | About 0.2 s for the first requests and the last forward, beside 0.55 s |
+| A backlog in 1.41 s | 1.55, 1.34, 1.43, 1.64 | [The start of the upload](adaptive-upload.md#a-second-review-with-traces-of-each-request) |
+| A small release in 0.1 s | p99 of 0.11 to 0.17 s, and a median of 0.05 to 0.08 s | Its turns in two replicas' busy processes |
+| `releaser serve` 4 times as fast as Flower's float32, and as fast as its int8 | 3.3 and 3.7 times. Flower's int8 missed its start time, and took 8.4 s in the run below | The worst link alone needs 3.6 s, and a quarter of Flower's time is 4.6 s |
+| The small night and the demo no slower than 0.6.0 | Alternating: a p99 of 0.52 to 0.61 s against 0.49 to 0.57 s, and 7.7 to 7.9 s against 7.2 to 8.2 s | |
+
 ## 0.7.0 against 0.6.0
 
 **Method.** [The adapter night](adapter-night.md) at full size, through the Python API, at `4946bc1b` and `fcc07a50` alternately: 340 sites on twenty virtual machines, and the vendor on three. Each has 8 AMD EPYC cores.
