@@ -26,6 +26,7 @@ import uvloop
 
 from egressgate import __version__
 from egressgate.errors import EgressGateError, InputError, UnavailableError, UpgradeNeededError
+from egressgate.node.allocator import reuse_freed_memory
 from egressgate.node.directory import LocalDirectory
 from egressgate.node.disk import MAX_CONCURRENT_DIRECTORY_JOBS
 from egressgate.node.logs import configure_logging, log_loop_exception
@@ -58,9 +59,6 @@ MAX_THREAD_COUNT = 2
 # Each connection brings a handshake, which delays the requests on the others.
 MAX_INSTRUCTIONS_PER_ITERATION = 8
 _PR_SET_PDEATHSIG = 1  # From linux/prctl.h.
-# By their numbers in malloc.h: M_TRIM_THRESHOLD and M_MMAP_THRESHOLD. With the defaults, the kernel maps and
-# zeroes the memory of most bodies anew (journal/ingest-nodes.md).
-_MALLOC_OPTIONS = {-1: 64 << 20, -3: 16 << 20}
 
 logger = logging.getLogger("egressgate.node.worker_process")
 
@@ -214,9 +212,7 @@ def run_worker(control_socket: socket.socket) -> NoReturn:
     try:
         # Unlike the end of the control socket, this also ends a worker that is paused or hangs.
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
-        if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none.
-            for option in _MALLOC_OPTIONS.items():
-                mallopt(*option)
+        reuse_freed_memory()
         for signal_number in (signal.SIGINT, signal.SIGHUP):  # The state process handles them.
             signal.signal(signal_number, signal.SIG_IGN)
         data, descriptors, *_ = socket.recv_fds(control_socket, MAX_MESSAGE_BYTES, 1)
