@@ -54,11 +54,13 @@ spec:
             - {name: tls, mountPath: /node/tls}
             - {name: keys, mountPath: /node/keys}
             - {name: outcomes, mountPath: /outcomes}
+            - {name: spool, mountPath: /tmp}
       volumes:
         - {name: config, secret: {secretName: accumulator-config, defaultMode: 288}}  # 0440
         - {name: tls, secret: {secretName: accumulator-tls, defaultMode: 288}}
         - {name: keys, secret: {secretName: accumulator-keys, defaultMode: 288}}
         - {name: outcomes, persistentVolumeClaim: {claimName: outcomes}}
+        - {name: spool, emptyDir: {}}  # Un-noised rows of slow trainers, at most one for each connection.
 ---
 # It sees rows, so it reaches nothing but the gate and the cluster's DNS. Its metrics count rows without noise.
 apiVersion: networking.k8s.io/v1

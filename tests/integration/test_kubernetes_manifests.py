@@ -102,6 +102,14 @@ def test_accumulator_accepts_only_trainers_and_scrapes_and_reaches_only_the_gate
     assert list_allowed_connections("accumulator", "Egress") == {("gate", 7400), ("dns", 53)}
 
 
+def test_accumulator_can_write_slow_rows_to_its_temporary_directory() -> None:
+    (deployment,) = render_manifests("Deployment", "accumulator.yaml")
+    pod = deployment["template"]["spec"]
+    (container,) = pod["containers"]
+    (mount,) = [mount for mount in container["volumeMounts"] if mount["mountPath"] == "/tmp"]
+    assert not mount.get("readOnly") and {"name": mount["name"], "emptyDir": {}} in pod["volumes"]
+
+
 def test_ingest_node_has_no_key_or_claim_and_shows_its_metrics_only_to_monitoring() -> None:
     (deployment,) = render_manifests("Deployment", "ingest.yaml")
     volumes = deployment["template"]["spec"]["volumes"]
