@@ -16,6 +16,7 @@ At 41,943,040 values that is 2 CPU seconds of the leader, and 17 sites may share
 | A changed register | Refresh after the upload, which would show in the release's time | Refresh before it |
 | How the gate is asked | A flag in the release request. A replica that ignored it would commit | An endpoint that cannot commit |
 | A failover in between | Upload again at once, at a time that no schedule fixes | Upload at the send time |
+| Several days | In turn: [each proof showed an upload's duration](bugs/catch_up_showed_upload_durations.md) | All at once |
 | The leader's clock | Trust the proof of the upload. A machine that was suspended since would charge an old period | A valid proof at the send time too, which the last path check supplies |
 
 ## Measurements
@@ -32,3 +33,12 @@ The target of 1.2 times that limit is missed: the ratios are 1.22, 2.0 and 1.28.
 The whole excess was in the upload to the shard, which cannot start early. It includes the packets' headers and TCP's slow start, which were not measured apart.
 
 The `files` simulators prepare half of their chunked releases, and change the totals after a quarter of those. `tests/faults/test_prepared_releases.py` runs the path under the history checker.
+
+## Independent check
+
+An independent tester (a model) ran `releaser serve` on real processes, with 750,005 values in three queries. Between the upload and the send time came pauses, a withdrawal, a new plan, budget or period,
+a changed or unsealed day, a manual release, a second releaser, killed and paused processes, full disks and clock steps. Gates and releasers of 0.6.0 took part, alone and in mixed groups.
+The released values were the totals plus noise, and no gate's file had a sample of the totals, packed or not. The shard's files were counted in the runs without full disks or 0.6.0, and it had one for each release.
+Totals at the limits of each packed size arrived in all three encodings. Two defects were fixed: the catch-up above, and [a step of the clock](bugs/release_after_clock_step.md).
+
+At 41,943,040 values, six abandoned uploads took each replica to about 250 MiB. A follower that then became the leader peaked at 313 MiB.

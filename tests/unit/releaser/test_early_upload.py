@@ -6,7 +6,7 @@ import contextlib
 import datetime
 import functools
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from unittest import mock
 
@@ -17,6 +17,7 @@ import pytest
 from egressgate.api.gate import RELEASE
 from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS
 from egressgate.api.log import Empty
+from egressgate.api.path_check import CHECK_PATHS
 from egressgate.api.stop import STOP
 from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.commands import Pause
@@ -39,8 +40,8 @@ run_chunked_scenario = functools.partial(
 )
 
 
-def write_day(directory: Path, value: int = 1) -> None:
-    writer = OutcomeWriter(directory, WINDOW)
+def write_day(directory: Path, value: int = 1, window: datetime.date = WINDOW) -> None:
+    writer = OutcomeWriter(directory, window)
     for path in writer.directory.iterdir():
         path.unlink()
     (writer.directory / "a.jsonl").write_text(json.dumps({"contract_id": "a", "update": [value] * DIMENSION}))
@@ -52,7 +53,9 @@ async def sleep_until(site: ClientSite, seconds: float) -> None:
 
 
 @contextlib.asynccontextmanager
-async def run_scheduler(site: ClientSite, directory: Path) -> AsyncIterator[dict[str, set[float]]]:
+async def run_scheduler(
+    site: ClientSite, directory: Path, get_time_seconds: Callable[[], float] | None = None
+) -> AsyncIterator[dict[str, set[float]]]:
     """Yield the times of all requests, by path. The scheduler then runs past both send times."""
     times: dict[str, set[float]] = collections.defaultdict(set)
 
@@ -70,7 +73,7 @@ async def run_scheduler(site: ClientSite, directory: Path) -> AsyncIterator[dict
         ambiguous_rows="skip",
     )
     task = asyncio.create_task(
-        Scheduler(config, site.create_client, site.get_time_seconds, READ_OPTIONS).run()
+        Scheduler(config, site.create_client, get_time_seconds or site.get_time_seconds, READ_OPTIONS).run()
     )
     yield times
     await sleep_until(site, 600)
@@ -188,6 +191,43 @@ def test_upload_that_outlasts_its_lead_continues_after_the_send_time(tmp_path: P
         assert min(times[UPLOAD_TOTALS.path]) < SEND_TIME < min(times["/v1/deliver"]) < SEND_TIME + 30
         assert len(list_logged_names(site)) == 1
 
+    run_chunked_scenario(scenario)
+
+
+def test_catch_up_shows_the_vendor_no_duration_of_an_upload(tmp_path: Path) -> None:
+    """The duration depends on the packed size of the un-noised totals."""
+
+    async def scenario(site: ClientSite) -> None:
+        for age_days in (1, 2):
+            write_day(tmp_path, window=WINDOW - datetime.timedelta(days=age_days))
+        async with run_scheduler(site, tmp_path) as times:
+            await sleep_until(site, UPLOAD_TIME - 1)
+            site.world.network.slow_links.update({("releaser", host.name): 30_000 for host in site.gates})
+            await sleep_until(site, SEND_TIME - 10)
+            site.world.network.slow_links.clear()
+            names = list_stored_names(site)
+        assert len(names) == 3 and sorted(list_logged_names(site)) == names
+        assert times["/v1/report"] == {UPLOAD_TIME, SEND_TIME - 1.5}
+
+    run_chunked_scenario(scenario)
+
+
+@pytest.mark.parametrize("step_seconds", [400, 1000])
+@pytest.mark.parametrize("step_time", [100, UPLOAD_TIME + 5, SEND_TIME - 0.5])
+def test_day_waits_for_its_send_time_after_the_clock_steps_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step_time: float, step_seconds: int
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        offset_seconds = 0
+        async with run_scheduler(site, tmp_path, lambda: site.get_time_seconds() - offset_seconds) as times:
+            await sleep_until(site, step_time)
+            offset_seconds = step_seconds
+            await sleep_until(site, SEND_TIME + step_seconds + 5)
+        assert times[RELEASE.path] == {SEND_TIME + step_seconds}
+        # Reading lasts from 90 s to 110 s.
+        assert not [time for time in times[CHECK_PATHS.path] if 100 <= time <= 111]
+
+    delay_reading(monkeypatch, 20)
     run_chunked_scenario(scenario)
 
 

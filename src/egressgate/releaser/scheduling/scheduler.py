@@ -202,13 +202,14 @@ class Scheduler:
         await has_started_day.wait()
         for time_seconds in itertools.count(send_time_seconds, self._config.retry_interval_seconds):
             await self._request_path_checks(client, time_seconds)
-            await self._sleep_until(time_seconds + self._lead_seconds)
+            if not await self._sleep_until(time_seconds + self._lead_seconds):
+                return
 
     async def _request_path_checks(self, client: ReleaseClient, send_time_seconds: int) -> None:
         """The vendor sees each check, so one whose time has passed is omitted."""
         for lead_seconds in PATH_CHECK_LEADS_SECONDS:
-            if self._get_time_seconds() <= send_time_seconds - lead_seconds:
-                await self._sleep_until(send_time_seconds - lead_seconds)
+            time_seconds = send_time_seconds - lead_seconds
+            if self._get_time_seconds() <= time_seconds and await self._sleep_until(time_seconds):
                 is_last = lead_seconds < VOUCHER_LIFETIME_SECONDS
                 await client.request_path_check(
                     lead_seconds if is_last else lead_seconds / 2, confirms_roster=is_last
@@ -238,7 +239,8 @@ class Scheduler:
         upload_lead_seconds = 0.0
         if any(needs_chunks(day.totals.payloads) for day in days):
             upload_lead_seconds = min(PREPARATION_LEAD_SECONDS, self._lead_seconds / 3)
-        send_time_seconds = self._find_send_time(self._get_time_seconds() + upload_lead_seconds)
+        next_time_seconds = self._find_send_time(self._get_time_seconds() + upload_lead_seconds)
+        send_time_seconds = max(send_time_seconds, next_time_seconds)  # The clock may have stepped back.
         with open_task_scope() as spawn:
             if upload_lead_seconds:
                 spawn(self._upload_days_forever(client, days, send_time_seconds, upload_lead_seconds))
@@ -249,17 +251,20 @@ class Scheduler:
     async def _upload_days_forever(
         self, client: ReleaseClient, days: list[_PreparedDay], send_time_seconds: int, lead_seconds: float
     ) -> None:
-        """Start `lead_seconds` before each send time. The vendor sees the roster's proof at that time."""
-        while True:
-            await self._sleep_until(send_time_seconds - lead_seconds)
-            for day in list(days):
-                if 0 < (seconds := send_time_seconds - self._get_time_seconds()) <= lead_seconds:
-                    try:
-                        await client.prepare_totals(
-                            day.encoded_plan, day.totals.payloads, day.window, seconds
-                        )
-                    except EgressGateError as error:
-                        logger.info("the totals of window %s follow at the send time: %s", day.window, error)
+        """Start `lead_seconds` before each send time. The vendor sees the roster's proof at that time.
+
+        The days share that proof. In turn, each would show the duration of the previous day's upload.
+        """
+
+        async def upload_day(day: _PreparedDay, seconds: float) -> None:
+            try:
+                await client.prepare_totals(day.encoded_plan, day.totals.payloads, day.window, seconds)
+            except EgressGateError as error:
+                logger.info("the totals of window %s follow at the send time: %s", day.window, error)
+
+        while await self._sleep_until(send_time_seconds - lead_seconds):
+            if 0 < (seconds := send_time_seconds - self._get_time_seconds()) <= lead_seconds:
+                await asyncio.gather(*(upload_day(day, seconds) for day in days))
             send_time_seconds = self._find_send_time(self._get_time_seconds() + lead_seconds)
 
     async def _wait_for_send_time(
@@ -302,8 +307,7 @@ class Scheduler:
             if ledger.next_sequence != previous_sequence:
                 await self._reread_days(client, ledger, days, self._has_new_register)
             elif is_on_time or self._get_time_seconds() < send_time_seconds:
-                await self._sleep_until(send_time_seconds)
-                return ledger, days
+                return ledger, days if await self._sleep_until(send_time_seconds) else []
             send_time_seconds = self._find_send_time(self._get_time_seconds() + listing_seconds)
 
     async def _refresh_days(
@@ -612,9 +616,10 @@ class Scheduler:
         interval_count = int((earliest_seconds - self._send_offset_seconds) // interval_seconds) + 1
         return self._send_offset_seconds + interval_count * interval_seconds
 
-    async def _sleep_until(self, time_seconds: float) -> None:
-        """Follow the wall clock. Return early only if it jumps back by more than an interval."""
+    async def _sleep_until(self, time_seconds: float) -> bool:
+        """Follow the wall clock. Return False, at once, if it steps back by more than an interval."""
         while (remaining_seconds := time_seconds - self._get_time_seconds()) > 0:
             if remaining_seconds > 2 * self._config.retry_interval_seconds:
-                return
+                return False
             await asyncio.sleep(min(max(remaining_seconds, 0.001), _CLOCK_POLL_INTERVAL_SECONDS))
+        return True
