@@ -62,7 +62,7 @@ async def run_scheduler(
             self, encoded_plan: bytes, payloads: Mapping[str, bytes], window: datetime.date, **options: Any
         ) -> ReleaseReport:
             # The scheduler itself stops waiting at "logged", but the benchmark times the receipt.
-            options["wait_for"] = "delivered"
+            options |= {"wait_for": "delivered", "timeout_seconds": RELEASE_TIMEOUT_SECONDS}
             report = await super().submit_totals(encoded_plan, payloads, window, **options)
             result.set_result((send_time, time.time(), report))
             return report

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 import ctypes
 import datetime
-import fcntl
 import gc
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
@@ -73,6 +72,8 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
         )  # The check's download of the shard's copy bypasses the site's link.
         connection.send([_check_call(site, None if night.form == "command" else totals, call)])
         enter_host(site.link.host)
+        gc.collect()
+        ctypes.CDLL(None).malloc_trim(0)  # The check's arrays return to the kernel.
 
 
 def _capture_totals() -> dict[str, bytes]:
@@ -104,17 +105,6 @@ async def _release_day(site: AdapterSite, night: AdapterNight, stack: contextlib
     return call
 
 
-@contextlib.contextmanager
-def _limit_check_memory(site: AdapterSite) -> Iterator[None]:
-    """Admit at most one site for each core, and return the check's arrays to the kernel."""
-    lock_index = site.seed % len(os.sched_getaffinity(0))
-    with site.directory.with_name(f"check-{lock_index}.lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        yield
-        gc.collect()
-        ctypes.CDLL(None).malloc_trim(0)
-
-
 def _read_adapter(site: AdapterSite, window: datetime.date, index: int) -> bytes:
     """Return the gate's copy, which the shard's must equal. An LLM night compares each site's in turn."""
     auditor_file = site.directory / "auditor.toml"
@@ -137,20 +127,16 @@ def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) 
             raise ValueError(f"{report.site} already had {release.query} for {report.window}")
         if release.query == ADAPTER_QUERY_NAME:
             payload = _read_adapter(site, report.window, release.index)
-    with _limit_check_memory(site):
-        reference = load_reference(site)
-        if totals is not None:
-            check_totals(plan, totals, reference, site.contract_count)
-            totals.clear()
-        for release in delivered:
-            query, sigma = plan.get_query(release.query), release.sigma
-            if query.tensors:
-                sigma_ratio = check_adapter(payload, reference[query.name], query.clip_norm, sigma)
-            else:
-                workload.check_values(
-                    query, release.values, reference[query.name], site.contract_count, sigma
-                )
-        del reference
+    reference = load_reference(site)
+    if totals is not None:
+        check_totals(plan, totals, reference, site.contract_count)
+        totals.clear()
+    for release in delivered:
+        query, sigma = plan.get_query(release.query), release.sigma
+        if query.tensors:
+            sigma_ratio = check_adapter(payload, reference[query.name], query.clip_norm, sigma)
+        else:
+            workload.check_values(query, release.values, reference[query.name], site.contract_count, sigma)
     spans = phases.read_spans(site.directory)
     return AdapterResult(
         site=report.site,

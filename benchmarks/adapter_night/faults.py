@@ -19,7 +19,7 @@ from benchmarks.fault_matrix.injection import install_rules, reset_connections
 from benchmarks.fleet_measurements import label_processes
 from egressgate.cluster.topology import Node
 
-FAULT_KINDS = ("faults", "zone", "slow", "ingest-faults")
+FAULT_KINDS = ("faults", "zone", "slow", "ingest-faults", "serve-ingest-faults")
 _LOSS_RULE = "numgen random mod 1000 < 5 drop"
 _POWER_LOSS_NODE_NAME = "shard-0-1"  # Its host is also the zone that is lost or slow.
 
@@ -38,7 +38,7 @@ class PeakFaults:
     packets each way, and cuts a shard replica's power. "zone" cuts a vendor host's. "slow" runs that host's
     nodes at a quarter of their speed for the whole night. "ingest-faults" kills 10% of gate leaders, resets
     another 10% of sites, silences an ingest machine and a store machine, and slows another ingest machine.
-    Other kinds have none.
+    Those use the API, and "serve-ingest-faults" the scheduler. Other kinds have none.
     """
 
     def __init__(self, machine: Machine, kind: str, seed: int, stack: contextlib.ExitStack) -> None:
@@ -48,7 +48,7 @@ class PeakFaults:
         self._counts = Counter[str]()
         self.victim_names: set[str] = set()
         self.power_loss_time: float | None = None
-        cluster = machine.cluster
+        cluster, kind = machine.cluster, kind.removeprefix("serve-")
         [replica] = cluster.topology.select_by_name([_POWER_LOSS_NODE_NAME])
         if kind == "zone" and replica in cluster.nodes:
             self._add_power_loss("zone", cluster.topology.select_by_host(replica.host))

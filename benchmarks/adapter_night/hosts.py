@@ -40,7 +40,7 @@ from benchmarks.adapter_night.machine import Machine, find_interface
 from benchmarks.adapter_night.nights import NightInterval, run_night, start_clients
 from benchmarks.adapter_night.nodes import provision_nodes, start_machine_programs
 from benchmarks.adapter_night.report import AdapterNightRecord
-from benchmarks.adapter_night.roofline import Rates, measure_rates
+from benchmarks.adapter_night.roofline import Rates, get_form, measure_rates
 from egressgate.cluster.control import Cluster
 
 _FLEET_FILE_NAME = "fleet.json"
@@ -143,7 +143,7 @@ def run_nights(arguments: argparse.Namespace) -> None:
         for index, kind in enumerate(arguments.kinds, len(list(arguments.dir.glob("night-*.json")))):
             (night_file := arguments.dir / f"night-{index:03}.json").touch()  # A failed night uses a window.
             interval = NightInterval(start_time, start_time + arguments.duration_seconds)
-            lead_seconds = arguments.read_lead_seconds + 1 if kind == "serve" else 1
+            lead_seconds = arguments.read_lead_seconds + 1 if get_form(kind) == "serve" else 1
             record = run_night(
                 machine, clients, index, kind, arguments, lead_seconds=lead_seconds, interval=interval
             )

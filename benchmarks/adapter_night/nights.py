@@ -17,6 +17,7 @@ from benchmarks.adapter_night.machine import Machine
 from benchmarks.adapter_night.memory import reset_peak_memory, sum_memory_by_label
 from benchmarks.adapter_night.nodes import start_machine_programs
 from benchmarks.adapter_night.report import AdapterNightRecord, MachineUsage
+from benchmarks.adapter_night.roofline import get_form
 from benchmarks.fleet_night import FleetClients
 
 _POLL_INTERVAL_SECONDS = 0.005
@@ -64,7 +65,7 @@ def run_night(
             window=datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=night_index),
             start_time=start_time,
             is_single_query=False,
-            form=kind if kind in ("serve", "command") else "api",
+            form=get_form(kind),
             read_lead_seconds=arguments.read_lead_seconds,
         )
         clients.schedule_night(night)

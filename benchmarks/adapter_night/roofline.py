@@ -22,6 +22,7 @@ from benchmarks.adapter_night.inputs import (
     count_payload_bytes,
 )
 from benchmarks.adapter_night.links import BYTES_PER_MBIT, Link
+from benchmarks.fleet_clients import Form
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import create_client_context, create_server_context
@@ -47,15 +48,22 @@ class Rates:
     opendp_samples: float
 
 
+def get_form(kind: str) -> Form:
+    """Return how the sites release in a night of `kind`."""
+    return "serve" if kind.startswith("serve") else "command" if kind == "command" else "api"
+
+
 @dataclass(frozen=True)
 class SiteLimit:
     compute_seconds: float  # With all cores of the site's machine.
     shared_compute_seconds: float  # While the machine's other sites compute too.
     network_seconds: float  # Three round trips, and the transfer at max-min fair rates.
 
-    def get_seconds(self, form: str, *, shares_cores: bool = False) -> float:
+    def get_seconds(self, kind: str, *, shares_cores: bool = False) -> float:
         compute_seconds = self.shared_compute_seconds if shares_cores else self.compute_seconds
-        return max(_MIN_SITE_LIMIT_SECONDS, self.network_seconds + (form != "serve") * compute_seconds)
+        return max(
+            _MIN_SITE_LIMIT_SECONDS, self.network_seconds + (get_form(kind) != "serve") * compute_seconds
+        )
 
 
 @dataclass(frozen=True)
@@ -67,10 +75,10 @@ class Roofline:
     worst_link_seconds: float
     site_limits: dict[str, SiteLimit]
 
-    def compute_seconds(self, form: str) -> tuple[float, float]:
+    def compute_seconds(self, kind: str) -> tuple[float, float]:
         """Return the sum of the compute and network stages, and the bound if they overlapped fully."""
         network_seconds = max(self.vendor_link_seconds, self.worst_link_seconds)
-        if form == "serve":
+        if get_form(kind) == "serve":
             return network_seconds, network_seconds
         compute_seconds = max(sum(self.cpu_seconds.values()) / self.core_count, self.disk_seconds)
         return compute_seconds + network_seconds, max(compute_seconds, network_seconds)

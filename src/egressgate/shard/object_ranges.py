@@ -16,6 +16,9 @@ from egressgate.transport.concurrency import gather_results
 from egressgate.transport.timing import draw_backoff_seconds
 
 MAX_PUT_COUNT = 5  # Of one range, apart from hedges. The gate then repeats the range.
+# Of one worker, apart from hedges. Under more, a store slows down, and the hedges of all writes then multiply
+# its load (journal/llm-night.md). The other ranges wait in the worker.
+MAX_CONCURRENT_PUT_COUNT = 12
 
 
 class ObjectRangeStore:
@@ -26,6 +29,7 @@ class ObjectRangeStore:
         self._disk_store = disk_store
         self._random = random_source
         self._hedger = RequestHedger()
+        self._put_slots = asyncio.Semaphore(MAX_CONCURRENT_PUT_COUNT)
         self._found_marker_keys: set[str] = set()
 
     async def write_range(self, grant: WriteGrant, start: int, data: memoryview) -> ObjectPart | None:
@@ -47,7 +51,8 @@ class ObjectRangeStore:
         retry_end_time = loop.time() + STORE_RETRY_SECONDS
         while True:
             try:
-                return await self._hedger.run_request(put_part)
+                async with self._put_slots:
+                    return await self._hedger.run_request(put_part, len(data))
             except ObjectStoreError:
                 if (failure_count := failure_count + 1) == MAX_PUT_COUNT or loop.time() >= retry_end_time:
                     raise

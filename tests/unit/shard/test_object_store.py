@@ -10,7 +10,7 @@ from egressgate.aggregator.versions import merge_releases
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Erase, Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.shard import object_hedging, replica
+from egressgate.shard import object_hedging, object_ranges, replica
 from egressgate.shard.object_hedging import RequestHedger
 from egressgate.shard.object_registry import MANIFEST_SUFFIX
 from egressgate.shard.record_log import SCRUB_INTERVAL_SECONDS
@@ -20,6 +20,7 @@ from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.simulation.runtime.object_store import FakeObjectClient, FakeObjectStore
+from tests.simulation.runtime.workers import WORKER_COUNT
 from tests.support.site_log import START_DATE
 from tests.unit.aggregator.vendor import simulate_vendor
 from tests.unit.shard.test_ingest_workers import (
@@ -130,6 +131,39 @@ def test_hedges_add_little_load_to_a_store_whose_requests_are_all_slow():
         return attempt.call_count
 
     assert 100 < run_simulation(count_attempts()) <= 115
+
+
+def test_large_write_after_small_ones_is_not_hedged_while_the_store_keeps_its_rate():
+    async def count_attempts():
+        hedger, attempt = RequestHedger(), mock.Mock(side_effect=lambda: asyncio.sleep(1))
+        for _ in range(4):
+            await hedger.run_request(lambda: asyncio.sleep(0.2), 2 * CHUNK_SIZE_BYTES)
+        await hedger.run_request(attempt, 40 * CHUNK_SIZE_BYTES)
+        return attempt.call_count
+
+    assert run_simulation(count_attempts()) == 1
+
+
+@simulate_vendor(site_count=1)
+async def test_worker_bounds_its_concurrent_puts(vendor):
+    with mock.patch.object(object_ranges, "MAX_CONCURRENT_PUT_COUNT", 2):
+        await use_store(vendor)
+    site, index = await deliver_entry(vendor)
+    put_object, keys, put_counts = FakeObjectClient.put_object, set(), []
+
+    async def put_slowly(client, key, data):
+        keys.add(key)
+        put_counts.append(len(keys))
+        await asyncio.sleep(0.1)
+        await put_object(client, key, data)
+        keys.remove(key)
+
+    with mock.patch.object(FakeObjectClient, "put_object", put_slowly):
+        await asyncio.gather(
+            *(send_range(vendor, site, index, range(start, start + 1)) for start in ALL_CHUNKS)
+        )
+    assert max(put_counts) == 2 * WORKER_COUNT
+    assert await read_as_operator(vendor, index, ALL_CHUNKS) == get_payload(site, index)[1]
 
 
 @pytest.mark.parametrize("fault", ["down", "full"])
