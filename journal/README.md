@@ -146,6 +146,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [lora-example](lora-example.md): The worked example trains a LoRA adapter
 - [adapter-baseline](adapter-baseline.md): The adapter night's baseline
 - [adapter-night](adapter-night.md): The adapter night: method, first runs and gaps
+- [llm-night](llm-night.md): The LLM night at full size, and where its time goes
+- [distributed-minio](distributed-minio.md): MinIO on several machines: rates, a dead machine and a power loss
 - [usage-pages](usage-pages.md): A usage record is proven from one page
 - [fleet-pull](fleet-pull.md): A fleet pulls one version at once
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads

@@ -1,0 +1,24 @@
+# Distributed MinIO
+
+**Problem.** Only one process of MinIO had been timed. What do several machines carry, what does a dead one cost, and does a confirmed object survive a power loss?
+
+**Method.** `benchmarks.store_throughput`, with MinIO of 2025-01-20 on ext4, `obstore` without TLS, and one name with every machine's address. Each cell is one run of 4 s, in MB/s.
+The machines' tunnels carry about 3 Gbit/s each, and their hosts took up to 60% of their time, so cells differ by a factor of two for no other reason.
+
+| Machines and cores | Drives of an object; of those, parity | Requests in flight | 1 MiB | 2 MiB | 4 MiB | 8 MiB | Reads of 8 MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 of 8 | 8; 2 | 48 | | | | 919 | |
+| | | 96 to 192 | 304 | 435 | 745 | 670 | 1,012 |
+| | | 288 | | | | 538 | |
+| 16 of 4 | 4; 1 | 112 to 224 | | 1,059 | | 1,255 | 2,277 |
+| | | 336 | | | | 1,825 | |
+| The same, with synchronous directories | 4; 1 | 112 to 224 | | 1,208 | | 2,456 | |
+| The same, without, and with four drives each | 16; 4 | 112 | | | | 1,280 | |
+
+MinIO used 0.8 to 1.5 cores of each machine, and the tunnel as much. A put waits for the slowest machine of its erasure set, so small sets did best.
+On other machines, puts of 2.5 MiB reached about 1,450 MB/s with 144 in flight, and 970 with 960, at a p99 of 6 s. Without synchronous directories, those were 1,700 and 1,600. Objects of 256 KiB reached 1,200 a second, or 1,800.
+
+**A silent machine** held the puts of its set for 26 s or more, and 49 of 2,941 had no answer after 40 s. Afterwards the store took 1,600 MB/s again. The key selects the set, so only a put under another key avoids that wait.
+
+**A power loss of all machines,** about a second after the last put, **lost 5 of 252 confirmed objects.** MinIO syncs its files, but not their renames.
+With `chattr +D` on the drives' directories, it lost none of 104. Each is one trial. The manual therefore requires that attribute, or the mount option `dirsync`.
