@@ -28,6 +28,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
 from egressgate.node.environment import Environment
+from egressgate.provision.organisation import compute_witness_threshold
 from egressgate.provision.vendor import list_enrolled_mirrors, load_vendor_record
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.signedlog.keyring import Keyring
@@ -75,7 +76,12 @@ class Vendor:
         """With a `rank`, the plan is that of `adapter_night`."""
         shards, group_index = self.shards, slot % len(self.witness_groups)
         log = change_enrolment(SiteLogBuilder(name, slot), self.key, mirror=shards[slot % len(shards)])
-        roster = msgspec.structs.replace(log.ledger.chain.roster, witnesses=self.witness_groups[group_index])
+        witnesses = self.witness_groups[group_index]
+        roster = msgspec.structs.replace(
+            log.ledger.chain.roster,
+            witnesses=witnesses,
+            witness_threshold=compute_witness_threshold(witnesses),
+        )
         log.witness_keys = self.witness_keys[group_index]
         log.start_log((roster.sign_note(log.owner_key),))
         variant = slot if has_own_plan else 0

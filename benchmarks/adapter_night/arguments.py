@@ -26,6 +26,7 @@ def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--witnesses", type=int, default=6, help="in three zones")
+    parser.add_argument("--witness-groups", type=int, default=1)
     parser.add_argument("--epsilon", help="default: the product's; 1e6 tightens the check of released values")
     parser.add_argument("--no-phases", action="store_true", help="for a commit without the probed functions")
 

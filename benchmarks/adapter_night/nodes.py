@@ -54,9 +54,13 @@ def provision_nodes(
             Address(vendor_hosts[index % 3], port + index // 3 * PORTS_PER_NODE) for index in range(count)
         )
 
+    group_port_count = -(-arguments.witnesses // 3) * PORTS_PER_NODE
     vendor = VendorLayout(
         name="vendor.example",
-        witness_groups=(list_vendor_addresses(arguments.witnesses, first_port),),
+        witness_groups=tuple(
+            list_vendor_addresses(arguments.witnesses, first_port + index * group_port_count)
+            for index in range(vars(arguments).get("witness_groups", 1))
+        ),
         model_log=list_vendor_addresses(3, first_port + 1000),
         shards=repeat_groups([list_vendor_addresses(3, first_port + 2000)], arguments.shards),
         settings=settings,
