@@ -6,7 +6,7 @@ import ctypes
 import datetime
 import gc
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
@@ -20,9 +20,9 @@ from benchmarks.adapter_night.inputs import ADAPTER_QUERY_NAME, AdapterSite, loa
 from benchmarks.adapter_night.links import Link, enter_host, enter_namespace
 from benchmarks.fleet_clients import Night, SiteResult, run_api_clients, serve_auditors
 from benchmarks.fleet_commands import Call, run_release_command, run_scheduler
-from egressgate.api.gate import ReleaseRequest
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.summed_tables import unpack_totals
 from tests.history.log_reader import read_gate_payload, read_payload_copies
 
 _COMPARISON_INTERVAL = 4  # In nights. The merge verifies every chunk of every night.
@@ -76,16 +76,16 @@ async def serve_site_releaser(connection: Connection, sites: Sequence[AdapterSit
         ctypes.CDLL(None).malloc_trim(0)  # The check's arrays return to the kernel.
 
 
-def _capture_totals() -> dict[str, bytes]:
+def _capture_totals() -> dict[str, Any]:
     """Return a dictionary that receives the totals that any client of this process submits."""
-    totals: dict[str, bytes] = {}
-    submit_request = ReleaseClient._submit_request
+    totals: dict[str, Any] = {}
+    create_sender = ReleaseClient._create_sender
 
-    def record_request(client: ReleaseClient, request: ReleaseRequest, *arguments: Any) -> Any:
-        totals.update(request.totals)
-        return submit_request(client, request, *arguments)
+    def record_totals(client: ReleaseClient, payloads: Mapping[str, Any]) -> Any:
+        totals.update(payloads)
+        return create_sender(client, payloads)
 
-    ReleaseClient._submit_request = record_request
+    ReleaseClient._create_sender = record_totals
     return totals
 
 
@@ -119,7 +119,7 @@ def _read_adapter(site: AdapterSite, window: datetime.date, index: int) -> bytes
     return payload
 
 
-def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) -> AdapterResult:
+def _check_call(site: AdapterSite, totals: dict[str, Any] | None, call: Call) -> AdapterResult:
     (start_time, end_time, report), plan, sigma_ratio = call, site.build_plan(), None
     delivered = [release for release in report.releases if release.status == "delivered"]
     for release in delivered:
@@ -129,8 +129,9 @@ def _check_call(site: AdapterSite, totals: dict[str, bytes] | None, call: Call) 
             payload = _read_adapter(site, report.window, release.index)
     reference = load_reference(site)
     if totals is not None:
-        check_totals(plan, totals, reference, site.contract_count)
-        totals.clear()
+        payloads = {name: unpack_totals(totals.pop(name)) for name in list(totals)}
+        check_totals(plan, payloads, reference, site.contract_count)
+        del payloads
     for release in delivered:
         query, sigma = plan.get_query(release.query), release.sigma
         if query.tensors:
