@@ -1,7 +1,7 @@
 """How many more runs each cap of a site admits. A run is one release of each query due for a window."""
 
 import functools
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from egressgate.ledger.cadence import (
     WEEK_DAY_COUNT,
@@ -102,8 +102,18 @@ def find_weekly_cap(ledger: SiteLedger, time_seconds: int) -> Cap | None:
     return None
 
 
+class LifetimeForecast(NamedTuple):
+    run_count: int  # The runs that the lifetime cap admits, in all periods.
+    refusal_day: int  # The first day whose run it refuses, in days since 1970.
+
+
 def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:
-    """Return the runs that the lifetime cap admits, at one window a day from `time_seconds`, if it is set.
+    """Return the runs that the lifetime cap admits, if it is set."""
+    return forecast.run_count if (forecast := forecast_lifetime(ledger, time_seconds)) else None
+
+
+def forecast_lifetime(ledger: SiteLedger, time_seconds: int) -> LifetimeForecast | None:
+    """Apply the lifetime cap, if it is set, to one window a day from `time_seconds`.
 
     Later periods have the charges of any pending budget and plan.
     """
@@ -120,10 +130,14 @@ def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:
 
     runs, start, total_count = predict_runs(ledger, schedule, time_seconds), period.end, 0
     limits = [count for cap, count in count_remaining_runs(ledger, time_seconds).items() if cap != "lifetime"]
-    is_interrupted = False
+    is_interrupted, refusal_day = False, None
     for _ in range(_FORECAST_PERIOD_COUNT):
-        planned_count = min(*limits, runs.count_runs_before(start // SECONDS_PER_DAY))
-        run_count = min(planned_count, _count_full_runs(runs, remaining_rho, is_interrupted))
+        due_count = runs.count_runs_before(start // SECONDS_PER_DAY)
+        admitted_count = _count_full_runs(runs, remaining_rho, is_interrupted)
+        planned_count = min(*limits, due_count)
+        run_count = min(planned_count, admitted_count)
+        if refusal_day is None and run_count == admitted_count < due_count:
+            refusal_day = runs.compute_run_day(run_count)
         is_interrupted |= run_count < planned_count
         total_count += run_count
         remaining_rho -= runs.compute_cost("rho", run_count)
@@ -135,7 +149,8 @@ def count_lifetime_runs(ledger: SiteLedger, time_seconds: int) -> int | None:
             runs.count_admitted_runs("rho", rho_cap),
             runs.count_admitted_runs("payload_size_bytes", later.payload_cap_bytes),
         ]
-    return total_count + _count_full_runs(runs, remaining_rho, is_interrupted)
+    run_count = _count_full_runs(runs, remaining_rho, is_interrupted)
+    return LifetimeForecast(total_count + run_count, refusal_day or runs.compute_run_day(run_count))
 
 
 def _count_full_runs(runs: RunSequence, rho: int, is_interrupted: bool) -> int:

@@ -8,7 +8,7 @@ from egressgate.api.vendor import SiteBudget, SiteOutlook
 from egressgate.ledger.budget_forecast import forecast_budget
 from egressgate.ledger.cadence import WEEK_DAY_COUNT
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import predict_runs
+from egressgate.ledger.remaining_runs import find_exhausted_cap, forecast_lifetime
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.shard.replica import ShardReplica
@@ -31,7 +31,11 @@ async def build_site_outlook(
 
     # Each site chooses its own send time, so a delivery is due one interval after the previous one.
     interval_days = WEEK_DAY_COUNT if budget and budget.run_cadence == "week" else 1
-    expected_seconds = max(mirror.receipt_time for mirror in mirrors) + interval_days * SECONDS_PER_DAY
+    interval_seconds, delivered_ledger = interval_days * SECONDS_PER_DAY, mirrors[-1].ledger
+    expected_seconds = max(mirror.receipt_time for mirror in mirrors) + interval_seconds
+    if (period := delivered_ledger.period) and find_exhausted_cap(delivered_ledger, expected_seconds):
+        # The gate refuses each run until that period ends.
+        expected_seconds += len(range(expected_seconds, period.end, interval_seconds)) * interval_seconds
     night_seconds = ((window - convert_to_date(0)).days + 1) * SECONDS_PER_DAY
     due_seconds = min(
         max(expected_seconds + DELIVERY_GRACE_SECONDS, night_seconds), night_seconds + SECONDS_PER_DAY
@@ -47,13 +51,13 @@ async def build_site_outlook(
 
 
 def _describe_budget(ledger: SiteLedger, next_run_seconds: int) -> SiteBudget | None:
-    period, schedule = ledger.period, ledger.get_schedule()
-    if period is None or schedule is None or (forecast := forecast_budget(ledger, next_run_seconds)) is None:
+    if (period := ledger.period) is None or (forecast := forecast_budget(ledger, next_run_seconds)) is None:
         return None
     lifetime_end = None
-    if forecast.lifetime_run_count is not None and not (ledger.is_paused or ledger.is_closed):
-        day = predict_runs(ledger, schedule, next_run_seconds).compute_run_day(forecast.lifetime_run_count)
-        lifetime_end = convert_to_date(min(day, _MAX_DAY) * SECONDS_PER_DAY)
+    if not (ledger.is_paused or ledger.is_closed) and (
+        lifetime := forecast_lifetime(ledger, next_run_seconds)
+    ):
+        lifetime_end = convert_to_date(min(lifetime.refusal_day, _MAX_DAY) * SECONDS_PER_DAY)
     return SiteBudget(
         **asdict(forecast),
         epsilon=float(period.epsilon),

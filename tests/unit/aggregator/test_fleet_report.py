@@ -138,3 +138,33 @@ async def test_windows_since_the_last_merge_are_listed(vendor: SimulatedVendor) 
     )
     notes = [report.list_notes(site) for site in report.sites]
     assert notes == [[], [f"{report.sites[1].site} lacks earlier windows: {gaps}."]]
+
+
+@simulate_vendor(site_count=1)
+async def test_lifetime_date_counts_the_days_on_which_the_period_refuses_runs(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,) = vendor.sites
+    site.append_command(replace(site.ledger.budget, epsilon="8", runs_per_period=10))
+    site.activate_format().append_command(SetLifetimeCap(epsilon="9", delta="1e-6"))
+    await deliver_night(vendor, 1, site)
+    budget, refusal_dates = (await fetch_report(vendor)).sites[0].budget, []
+    for day in range(2, 60):
+        set_day(vendor, day)
+        try:
+            site.append_night(get_window(day - 1))
+        except VerificationError as error:
+            refusal_dates += [get_window(day)] * ("lifetime cap" in str(error))
+    assert budget.lifetime_exhausted_on == refusal_dates[0]
+
+
+@simulate_vendor(site_count=1)
+async def test_site_whose_budget_renews_is_due_at_its_usual_time(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(replace(site.ledger.budget, runs_per_period=1))
+    await deliver_night(vendor, 1, site)
+    renewal_day, cells = (convert_to_date(site.ledger.period.end) - get_window(0)).days, []
+    for day in (-1, -2 * HOUR_DAYS, 3 * HOUR_DAYS, 1 - 2 * HOUR_DAYS):
+        set_day(vendor, renewal_day + day)
+        cells += list_cells(await fetch_report(vendor), "Now")
+    assert cells == [None, "due by 04-01 05:00", "late", "late"]
