@@ -259,7 +259,7 @@ class ShardExcluder:
         if not is_included and record != (open_record := ShardMembership(survey.compute_open_epoch())):
             self._store_record(open_record)
         self._get_verification().set_sources(
-            plan.source_ids,
+            {member_id: survey.states[member_id].incarnation for member_id in plan.source_ids},
             view.uncovered_keys if view else (),
             adopted_view=view if view and is_included and record.epoch < view.epoch else None,
         )

@@ -14,10 +14,12 @@ from egressgate.shard.peer_messages import (
     DISK_USAGE_REQUEST,
     FEATURES_REQUEST,
     LOSS_TIME_REQUEST,
+    MEMBER_STATE_REQUEST,
     OWN_FEATURES,
     Changes,
     ChangesRequest,
     LossTime,
+    MemberReport,
     PeerFeatures,
     PeerRequest,
     Restart,
@@ -127,6 +129,8 @@ class Repairer:
             listed_heads |= page.heads_by_key
             cursor, is_last_page = page.cursor, page.is_last_page
         if not page.is_verified:
+            if is_full_listing:
+                self._verification.record_unverified_incarnation(self._peer.member_id, cursor.incarnation)
             await self._record_unverified_peer()
         if is_full_listing:
             await self._copy_loss_time()
@@ -154,6 +158,15 @@ class Repairer:
         if verification.record_unverified_peer(self._peer.member_id) and not verification.has_recorded_loss:
             await self._loss_record.record_loss()
             verification.has_recorded_loss = True
+
+    async def _check_incarnation(self) -> None:
+        """An `Answer` names no incarnation, and the peer's `Restart` may arrive later."""
+        if not self._verification.is_caught_up():
+            report = await self._peer.call(MEMBER_STATE_REQUEST)
+            if isinstance(report, MemberReport):
+                self._verification.record_unverified_incarnation(
+                    self._peer.member_id, report.state.incarnation
+                )
 
     async def _copy_loss_time(self) -> None:
         reply: LossTime = await self._call_peer(LOSS_TIME_REQUEST)
@@ -203,6 +216,7 @@ class Repairer:
         with contextlib.suppress(EgressGateError):
             outcome = await self._quorum.exchanger.agree_with(self._peer, key, [])
             if not outcome.is_peer_verified:
+                await self._check_incarnation()
                 await self._record_unverified_peer()
             if outcome.diverged_origins:
                 self._verification.diverged_keys.add(key)

@@ -9,12 +9,14 @@ counted, it and a lagging peer would form a majority without those leaves. So it
 3. The replica is verified for a key once it has agreed on it with each source that listed other heads.
 
 The *sources* are all peers, or the included ones while some are excluded. `membership.py` selects them.
+Their incarnations all ran at one instant, when fewer than half lacked data. An unverified reply of a later
+incarnation starts the steps again: a state may have moved from that source to one that has already listed.
 
 A replica that finds a damaged record still knows its former state. Once it has regained that from any peer,
 it again holds all that it has acknowledged, and needs none of these steps.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from egressgate.shard.membership import ShardMembership
 
@@ -33,6 +35,7 @@ class Verification:
         self.uncovered_keys: frozenset[str] = frozenset()  # Those that the sources cannot verify.
         # The sources' view, whose record this replica has lost. It stores that again before it counts.
         self.adopted_view: ShardMembership | None = None
+        self._source_incarnations: Mapping[int, int] = {}  # By member ID. A replica of 0.6.0 has 0.
         self._unverified_ids: set[int] = set()
         self._peer_count = len(peer_ids)
         self._pending_keys: dict[int, set[str]] = {}  # By the ID of each source that has listed its heads.
@@ -66,15 +69,23 @@ class Verification:
 
     def set_sources(
         self,
-        source_ids: frozenset[int],
+        source_incarnations: Mapping[int, int],
         uncovered_keys: Collection[str],
         *,
         adopted_view: ShardMembership | None,
     ) -> None:
-        self.source_ids, self.adopted_view = source_ids, adopted_view
+        self.source_ids, self.adopted_view = frozenset(source_incarnations), adopted_view
+        self._source_incarnations = source_incarnations
         self.uncovered_keys = frozenset(uncovered_keys)
         self.plan_count += 1
         self._pending_keys.clear()
+
+    def record_unverified_incarnation(self, peer_id: int, incarnation: int) -> None:
+        """Discard the sources and their listings if that peer is a source that has restarted."""
+        if self._source_incarnations.get(peer_id, 0) not in (0, incarnation) and not self.is_caught_up():
+            self.source_ids, self._source_incarnations = None, {}
+            self.plan_count += 1
+            self._pending_keys.clear()
 
     def finish_adoption(self) -> None:
         self.adopted_view = None

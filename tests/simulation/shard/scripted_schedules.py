@@ -49,6 +49,7 @@ async def run_answer_from_lost_disk(delayed_type: type[Restart | ChangesRequest]
     """Of five members, 1 answers member 0 and loses its disk. Then 2 answers, and 0 loses its disk as well.
 
     Member 1 meanwhile catches up with all members except 0, which delays its requests of `delayed_type`.
+    As beside replicas of 0.6.0, it checks no source's incarnation, which would also prevent the loss.
     """
     shard, branch = SimulatedShard(0, 5), build_branches(0)[0]
     await shard.start_hosts()
@@ -72,6 +73,7 @@ async def run_answer_from_lost_disk(delayed_type: type[Restart | ChangesRequest]
     hosts[1].restore_backup(EMPTY_BACKUP)
     hosts[1].start_process()
     await asyncio.sleep(0.3)
+    shard.get_replica(1).verification.record_unverified_incarnation = lambda *_: None
     # From here on, member 2 lists nothing more, and it stores and answers the delayed offer.
     hold_requests(shard, 2, lambda _, request: isinstance(request, ChangesRequest))
     deliver_offer()
