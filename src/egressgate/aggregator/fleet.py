@@ -73,6 +73,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     erased_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Their payloads may never have arrived.
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
     unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
+    shard_error: str | msgspec.UnsetType = msgspec.UNSET  # Why the request to the shard failed.
     # If no query was due for the requested window: the Sunday before it, which the other fields describe.
     window: datetime.date | msgspec.UnsetType = msgspec.UNSET
     late_queries: list[str] | msgspec.UnsetType = msgspec.UNSET  # Weekly ones that this Sunday still lacks.
@@ -173,9 +174,12 @@ async def fetch_fleet_status(
                         ],
                     )
                 sites.append(site)
-        except UnavailableError:
+        except UnavailableError as error:
             return [
-                FleetSite(site=read.enrolment.site, shard=mirror.shard, state="unknown") for read in reads
+                FleetSite(
+                    site=read.enrolment.site, shard=mirror.shard, state="unknown", shard_error=str(error)
+                )
+                for read in reads
             ]
         return sites
 

@@ -85,7 +85,8 @@ class FleetReport(NamedTuple):
     def list_delay_causes(self) -> list[str]:
         causes, other_sites = [], [site for site in self.sites if not site.unavailable_reason]
         if unreachable := sorted({site.shard for site in other_sites if site.state == "unknown"}):
-            causes.append(f"no reply from {', '.join(unreachable)} for each site that is unknown")
+            detail = next((f" ({site.shard_error})" for site in other_sites if site.shard_error), "")
+            causes.append(f"no reply from {', '.join(unreachable)} for each site that is unknown{detail}")
         if unavailable := [site for site in self.sites if site.unavailable_reason]:
             causes.append(
                 f"{len(unavailable)} mirrors are unavailable, such as that of {unavailable[0].site} on "
