@@ -16,10 +16,12 @@ install: .venv/installed
 demo: install
 	$(BIN)/egressgate demo
 
+TIMED_TESTS := tests/faults/test_stalls.py tests/faults/test_exclusion.py
+
 test: install
 	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile --ignore tests/faults --ignore tests/open_bugs
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal tests/faults --ignore tests/faults/test_stalls.py
-	$(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --maxprocesses 3 tests/faults/test_stalls.py
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal tests/faults $(addprefix --ignore=,$(TIMED_TESTS))
+	$(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --maxprocesses 3 $(TIMED_TESTS)
 	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal tests/open_bugs
 
 lint: install

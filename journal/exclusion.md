@@ -42,6 +42,12 @@ A follower whose disk is full also defers nothing. At first it did, and then rep
 These seeds passed: 12,000 of `core-exclusion`, 7,500 of `node-exclusion`, 524 of `admin-exclusion`, 490 of `system-exclusion` and 200 of `files-exclusion`. About two thirds of them ran on the final Raft code.
 One seed first failed because its last phase killed two of five members while a third had a flipped bit. That phase now counts such a member among the dead.
 
+An independent tester (a model) then used real processes under load, with payload files, on a busy machine.
+With one of three or two of five dead in every group, a release, a merge and an audit ended at most 2.7 s after the last start, in 15 reboots and forced exclusions of `tests/faults/test_exclusion.py`, and the history checker found nothing.
+Power cuts during exclusions, readmissions and the command, paused members, one-way partitions, a full disk and an object store gave no wrong answer. It found [one loss](bugs/shard_catch_up_misses_moved_state.md), and [one open bug](bugs/forced_exclusion_revives_pair.md).
+With a timeout of 1 s, one run stalled because the pair's link failed 0.05 s after the third member had returned. That is the third row above.
+The simulator's `entry-without-file` still catches a replica that defers an undelivered file, and an unverified one that defers any.
+
 ## Wrong guesses
 
 - **A link does not show that a member answers.** The branch check first also awaited each excluded member that had a link. The simulator's links never close, like those to a paused process, and 129 of 200 seeds stalled. It now asks such a member once, for 0.5 s.

@@ -33,7 +33,7 @@ Each decision uses states that all members had at one instant. A replica polls a
 ## A limit of `node exclude`
 
 Members A and B are a pair, B dies, C returns, and the command excludes B. B's disk still proves the pair. If A is later restored to that time, and B returns while C is unreachable, the two see exactly a reboot.
-So until B has rejoined, its disk counts as a restored one. No rule can tell these cases apart.
+So until B has rejoined, its disk counts as a restored one. No rule can tell these cases apart, so it is [an open bug](bugs/forced_exclusion_revives_pair.md).
 
 ## A replica that returns
 
@@ -48,7 +48,7 @@ Seeds 0 to 3,499 passed, with 17,970 complete records and 887 forced exclusions.
 
 Each of 15 rules has a mutation. Fourteen lose a receipted leaf or file in a scripted schedule, and one stalls random seeds.
 A short random search caught only 4 of the 15, because the background repair closes most gaps within two seconds. The scripts are therefore the stronger evidence.
-No schedule depends on the states being simultaneous; by reasoning, that needs three of five disks to be lost in turn during one catch-up.
+A catch-up's listings must be [of simultaneous incarnations](bugs/shard_catch_up_misses_moved_state.md) too.
 
 On a local cluster of two sites under load with payload files, one replica was dead and the others lost power nine times, in turn and together. They were ready 0.39 to 0.55 s after their start,
 and a new release had its receipt after 0.60 to 0.88 s. The nodes were forked from a process that had imported the program, and the machine was busy.

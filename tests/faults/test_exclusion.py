@@ -1,15 +1,16 @@
-"""Reboots and power cuts beside a dead replica of every group, under load."""
+"""Reboots and power cuts beside dead replicas of every group, under load. `make test` runs them apart."""
 
 import shutil
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from tests.faults.scenario import GATE, GROUPS, Scenario
-from tests.support.cluster import run_cli, wait_until
+from tests.faults.scenario import GATE, GROUPS, SUCCESS_TIMEOUT_SECONDS, Scenario
+from tests.support.cluster import SITE, run_cli, wait_until
 
 CreateScenario = Callable[..., Scenario]
 
@@ -40,11 +41,22 @@ def wait_for_metric(scenario: Scenario, names: list[str], metric: str, expected:
 
 
 def require_prompt_progress(scenario: Scenario) -> None:
-    start_seconds = time.monotonic()
-    scenario.release()
-    assert time.monotonic() - start_seconds < MAX_RESUME_SECONDS
-    scenario.merge()
-    assert scenario.audit().violations == []
+    """Start a release, a merge and an audit at once. Each must succeed within the limit."""
+    clients, batch, start_seconds = scenario.clients[SITE], scenario.take_batch(), time.monotonic()
+
+    def require_audit() -> None:
+        report = scenario.loop.run_task(clients.run_audit(SUCCESS_TIMEOUT_SECONDS, is_quorum_up=True))
+        assert report is not None and (report.exit_code, report.violations) == (0, [])
+
+    def measure_call(call: Callable[[], object]) -> float:
+        call()
+        return time.monotonic() - start_seconds
+
+    calls = {"release": lambda: scenario.release(batch), "merge": scenario.merge, "audit": require_audit}
+    with ThreadPoolExecutor(len(calls)) as executor:
+        durations = dict(zip(calls, executor.map(measure_call, calls.values()), strict=True))
+    print("resumed after", {name: round(seconds, 2) for name, seconds in durations.items()})
+    assert max(durations.values()) < MAX_RESUME_SECONDS, durations
 
 
 def require_readmission(scenario: Scenario) -> None:
@@ -57,25 +69,32 @@ def require_readmission(scenario: Scenario) -> None:
 
 @pytest.mark.parametrize(("replica_count", "has_files"), [(3, False), (3, True), (5, False)])
 def test_survivors_reboot_in_turn_and_together_beside_a_dead_replica(
-    create_scenario: CreateScenario, replica_count: int
+    create_scenario: CreateScenario, replica_count: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """Of five replicas, two are dead."""
+    monkeypatch.setattr("egressgate.cluster.local.VENDOR_GROUP_SIZE", replica_count)
     scenario = create_scenario(site_count=1, replica_count=replica_count)
     cluster = scenario.cluster
     set_exclusion_timeout(scenario, 3)
     scenario.start_load()
     scenario.require_progress()
     wait_for_metric(scenario, list_names(0, 1, 2), "excluded_members", 0)
-    cluster.cut_power(*DEAD_NAMES)
-    survivors = [name for group in GROUPS for name in cluster.list_members(group) if name not in DEAD_NAMES]
-    wait_for_metric(scenario, survivors, "excluded_members", 1)
+    cluster.back_up_disks(*list_names(2))
+    dead_ids, survivor_ids = ((0,), (1, 2)) if replica_count == 3 else ((0, 4), (1, 2, 3))
+    cluster.cut_power(*list_names(*dead_ids))
+    survivors = list_names(*survivor_ids)
+    wait_for_metric(scenario, survivors, "excluded_members", len(dead_ids))
     scenario.require_progress()
-    for names in (list_names(1), list_names(2), survivors):
+    for names in (*map(list_names, survivor_ids), survivors):
         cluster.cut_power(*names)
         cluster.start_nodes(names)
         require_prompt_progress(scenario)
-    cluster.replace_disks("empty", *list_names(1))
-    cluster.start_nodes(list_names(1))
-    scenario.require_progress()
+    for disk, member_id, names in (("old", 2, survivors), ("empty", 1, list_names(1))):
+        wait_for_metric(scenario, survivors, "ready", 1)  # Only one disk may lack data at a time.
+        cluster.cut_power(*names)
+        cluster.replace_disks(disk, *list_names(member_id))
+        cluster.start_nodes(names)
+        scenario.require_progress()
     require_readmission(scenario)
 
 
@@ -126,6 +145,7 @@ def test_power_cut_that_one_replica_does_not_survive_needs_one_command(
     for arguments in (
         ("policy", "show", "--timeout", 1, *owner),
         ("model", "list", "--timeout", 1, *operator),
+        ("fleet", "status", "--timeout", 4, *operator),
         ("site", "doctor", *owner),
         *(("node", "check-stop", "--config", get_node_config(scenario, name)) for name in list_names(1)),
     ):

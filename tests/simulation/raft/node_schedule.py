@@ -61,8 +61,9 @@ class NodeSchedule:
         group = self.group
         hosts = self._random.sample(group.hosts, len(group.hosts))
         # A flipped bit can end a member's verification at any time, so such members are among the dead.
-        hosts.sort(key=lambda host: host.name not in domain.lost_hosts)
-        dead_count = max(self._random.randint(1, len(hosts) // 2), len(domain.lost_hosts))
+        flipped_names = {name for name, index in domain.lost_hosts.items() if index == 2**62}
+        hosts.sort(key=lambda host: host.name not in flipped_names)
+        dead_count = max(self._random.randint(1, len(hosts) // 2), len(flipped_names))
         for host in hosts[:dead_count]:
             host.cut_power()
         survivors = hosts[dead_count:]
