@@ -63,7 +63,6 @@ from egressgate.owner.recovery import (
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
-    abort_on_failure,
     fetch_policy,
     fetch_proposal,
     find_lost_sequence,
@@ -81,6 +80,7 @@ from egressgate.owner.stop import (
 from egressgate.owner.supersession import ReplaceKey, refuse_new_key
 from egressgate.owner.withdrawal import check_selection, submit_withdrawal
 from egressgate.privacy.plan import Plan
+from egressgate.transport.concurrency import abort_on_failure
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client

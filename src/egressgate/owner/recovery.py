@@ -38,7 +38,6 @@ from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.policy import summarize_policy
 from egressgate.owner.session import (
     LogSession,
-    abort_on_failure,
     fetch_policy,
     find_diverged_sequence,
     submit_note,
@@ -56,6 +55,7 @@ from egressgate.owner.supersession import (
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
+from egressgate.transport.concurrency import abort_on_failure
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 _MAX_RETRY_COUNT = 3

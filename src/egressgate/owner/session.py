@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -69,20 +69,6 @@ class LogSession:
         if self.archive.read_chain().enrolment.is_model_log:
             store_roster_entries(self.archive, await self.call_endpoint(READ_ROSTER_ENTRIES, Empty()))
         return acknowledgement
-
-
-async def abort_on_failure(result: Awaitable[_Result], failure: Awaitable[str]) -> _Result:
-    """Await `result`, or raise `UnavailableError` with the message of `failure` if that finishes first."""
-    task, failure_task = asyncio.ensure_future(result), asyncio.ensure_future(failure)
-    try:
-        await asyncio.wait((task, failure_task), return_when=asyncio.FIRST_COMPLETED)
-        if task.done():
-            return task.result()
-        raise UnavailableError(failure_task.result())
-    finally:
-        task.cancel()
-        failure_task.cancel()
-        await asyncio.wait((task, failure_task))
 
 
 async def fetch_policy(session: LogSession) -> gate.PolicyReply:

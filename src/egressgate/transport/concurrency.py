@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from egressgate.errors import UnavailableError
 from egressgate.ledger.payload_file import PayloadFile
 
 # One transfer waits for each request's sync and reply. A link that carries this much is not a slow one.
@@ -27,6 +28,20 @@ async def gather_results(calls: Iterable[Awaitable[Result]]) -> list[Result]:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def abort_on_failure(result: Awaitable[Result], failure: Awaitable[str]) -> Result:
+    """Await `result`, or raise `UnavailableError` with the message of `failure` if that finishes first."""
+    task, failure_task = asyncio.ensure_future(result), asyncio.ensure_future(failure)
+    try:
+        await asyncio.wait((task, failure_task), return_when=asyncio.FIRST_COMPLETED)
+        if task.done():
+            return task.result()
+        raise UnavailableError(failure_task.result())
+    finally:
+        task.cancel()
+        failure_task.cancel()
+        await asyncio.wait((task, failure_task))
 
 
 async def transfer_files(

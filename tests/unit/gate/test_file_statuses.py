@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api.gate import RELEASE
+from egressgate.api.shard import DELIVER_CHUNKS
 from egressgate.errors import UnavailableError
 from egressgate.gate.payload_loss import log_payload_loss
 from egressgate.ledger.commands import Erase, SetRetention
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
+from tests.simulation.runtime.loop import get_loop_seconds, wait_until
+from tests.simulation.runtime.network import FakeHttpClient
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import FixedVersionClient, simulate_site
 
@@ -44,6 +48,26 @@ def test_erased_payload_is_delivered_only_if_its_receipt_came_first(action: Eras
         assert await send_release(site, late) == ["unconfirmed"] * 2
 
     run_scenario()
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML, log_format=3)
+async def test_call_that_is_in_flight_repeats_no_chunk_after_its_erasure(site):
+    send_request, send_times = FakeHttpClient.send_request, []
+
+    async def refuse_chunks_late(client, url, request, timeout_seconds):
+        if request.path != DELIVER_CHUNKS.path or len(request.body) < 4096:
+            return await send_request(client, url, request, timeout_seconds)
+        send_times.append(get_loop_seconds())
+        await asyncio.sleep(5)
+        raise UnavailableError("the connection was reset")
+
+    with mock.patch.object(FakeHttpClient, "send_request", refuse_chunks_late):
+        await send_release(site, replace(site.build_request(), wait_for="logged"))
+        await wait_until(lambda: len(send_times) > 1)  # A new range or trial would meet the erasure.
+        await site.submit_action(Erase())
+        erasure_time = get_loop_seconds()
+        await asyncio.sleep(120)
+    assert max(send_times) <= erasure_time
 
 
 @simulate_site(log_format=3)
