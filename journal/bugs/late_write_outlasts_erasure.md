@@ -8,6 +8,6 @@
 
 **Fix.** It comes after 30 s, and the interval still doubles.
 
-**Test.** `test_write_that_follows_an_erasure_is_deleted`. The simulator's final check now plants such a write in every seed.
+**Test.** `test_write_that_follows_an_erasure_is_deleted` covers the repeat, but not its interval, which was checked on real processes. The simulator's final check now plants such a write in every seed.
 
 **Cost.** Four or five more listings of a site's objects for each erasure.
