@@ -40,6 +40,7 @@ HEADER_PATTERNS = {
     "egressgate-signer": re.compile(r"[A-Za-z0-9+/]+=*"),
     "egressgate-nonce": re.compile(r"[0-9a-f]{32}"),
     "egressgate-signature": re.compile(r"v1 [A-Za-z0-9+/]{86}=="),
+    "egressgate-chunk-signature": re.compile(r"v1 [A-Za-z0-9+/]{86}=="),
 }
 
 
@@ -90,6 +91,8 @@ def _check_headers(history: SiteHistory, exchange: Exchange) -> None:
             raise ValueError(f"header {name}: {value[:200]} is not documented")
     if "content-encoding" in headers and exchange.path != "/v1/deliver":
         raise ValueError("only a delivery may have a content-encoding")
+    if "egressgate-chunk-signature" in headers and exchange.path != "/v1/deliver-chunks":
+        raise ValueError("only a delivery of chunks may have an egressgate-chunk-signature")
     if "egressgate-signer" in headers:
         signer = base64.b64decode(headers["egressgate-signer"]).decode()
         if not any(signer in roster.list_checkpoint_keys() for roster in history.logs[-1].rosters):

@@ -71,9 +71,14 @@ class PayloadFile(ChunkList, frozen=True, kw_only=True):
 
     def verify_chunks(self, start: int, data: bytes | memoryview) -> range:
         """Check that `data` consists of whole chunks from index `start`, and return their range."""
-        chunks = self.find_chunks(start, len(data))
-        if compute_chunk_digests(data) != self.get_chunk_digests(chunks):
-            raise _build_mismatch_error(start, len(data))
+        self.find_chunks(start, len(data))  # A wrong size costs no hashing.
+        return self.verify_chunk_digests(start, len(data), compute_chunk_digests(data))
+
+    def verify_chunk_digests(self, start: int, size_bytes: int, actual_digests: bytes) -> range:
+        """Like `verify_chunks`, for `size_bytes` whose chunks the caller has hashed."""
+        chunks = self.find_chunks(start, size_bytes)
+        if actual_digests != self.get_chunk_digests(chunks):
+            raise _build_mismatch_error(start, size_bytes)
         return chunks
 
     def verify_digest(self, actual_sha256: str) -> None:

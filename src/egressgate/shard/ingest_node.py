@@ -38,13 +38,20 @@ from egressgate.transport.heartbeats import hold_reply_until_exit
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.router import Router, has_json_body
 from egressgate.transport.rpc import decode_body, is_chunk_path
-from egressgate.transport.signed import NONCE_HEADER, SIGNATURE_HEADER, SIGNER_HEADER
+from egressgate.transport.signed import CHUNK_SIGNATURE_HEADER, NONCE_HEADER, SIGNATURE_HEADER, SIGNER_HEADER
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 
 _MODEL_LOG_NAME = "model-log"
 _PATH_PATTERN = re.compile(r".*/(?P<group>[^/]+)-(?P<member_id>[0-9]{1,3})(?P<path>/v1/[a-z-]+-chunks)")
 # The others describe one connection.
-_RELAYED_HEADERS = ("content-type", CONTENT_ENCODING_HEADER, SIGNER_HEADER, NONCE_HEADER, SIGNATURE_HEADER)
+_RELAYED_HEADERS = (
+    "content-type",
+    CONTENT_ENCODING_HEADER,
+    SIGNER_HEADER,
+    NONCE_HEADER,
+    SIGNATURE_HEADER,
+    CHUNK_SIGNATURE_HEADER,
+)
 _CONNECTION_HEADERS = ("content-length", "connection", "date", "transfer-encoding")
 
 

@@ -3,7 +3,7 @@
 import asyncio
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.payload_file import PayloadFile
+from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
 from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.shard import worker_calls as calls
 from egressgate.shard.payload_stores import RangeStore, ReadGrant, WriteGrant
@@ -13,15 +13,19 @@ from egressgate.storage.interfaces import ObjectStoreError, SilentStoreError
 HASH_STEP_CHUNK_COUNT = 12
 
 
+async def hash_in_steps(data: memoryview) -> bytes:
+    """Like `compute_chunk_digests`, but other tasks run meanwhile."""
+    digests, step_bytes = [], HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES
+    for offset in range(0, len(data), step_bytes):
+        if offset:
+            await asyncio.sleep(0)
+        digests.append(compute_chunk_digests(data[offset : offset + step_bytes]))
+    return b"".join(digests)
+
+
 async def verify_in_steps(file: PayloadFile, start: int, data: memoryview) -> range:
     """Like `PayloadFile.verify_chunks`, but other tasks run meanwhile."""
-    chunks = file.find_chunks(start, len(data))
-    for index in chunks[::HASH_STEP_CHUNK_COUNT]:
-        if index > start:
-            await asyncio.sleep(0)
-        offset = (index - start) * CHUNK_SIZE_BYTES
-        file.verify_chunks(index, data[offset : offset + HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES])
-    return chunks
+    return file.verify_chunk_digests(start, len(data), await hash_in_steps(data))
 
 
 async def write_range(

@@ -1,15 +1,24 @@
 """A worker's side of `DELIVER_CHUNKS`. `upload_endpoints.py` has that of the state process."""
 
+import contextlib
 import functools
 import hashlib
 import logging
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
 from egressgate.api.payloads import ChunkIndex
-from egressgate.errors import EgressGateError, FormatError, InputError, UnavailableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    EgressGateError,
+    FormatError,
+    InputError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.payload_file import count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
 from egressgate.node.worker_environment import WorkerEnvironment
@@ -19,16 +28,22 @@ from egressgate.shard.grant_cache import GRANT_ENDED_DETAIL, MAX_ATTEMPT_COUNT, 
 from egressgate.shard.payload_stores import RangeStore
 from egressgate.shard.worker_ranges import (
     HASH_STEP_CHUNK_COUNT,
-    verify_in_steps,
+    hash_in_steps,
     write_range,
 )
+from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.heartbeats import hold_reply_until_exit
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import has_json_body
 from egressgate.transport.rpc import check_request_size, decode_body
-from egressgate.transport.signed import verify_request
+from egressgate.transport.signed import (
+    CHUNK_SIGNATURE_HEADER,
+    TrailingChunks,
+    verify_chunk_signature,
+    verify_request,
+)
 
 _ABSENT_FIELD = msgspec.Raw()
 
@@ -45,6 +60,11 @@ class _UndecodedDelivery(msgspec.Struct, kw_only=True, forbid_unknown_fields=Tru
     file_index: msgspec.Raw = _ABSENT_FIELD
     start: ChunkIndex
     data: memoryview
+
+
+class _ReceivedChunks(NamedTuple):
+    data: memoryview
+    digests: bytes | None  # Computed from `data` by this worker, if it has hashed them yet.
 
 
 class UploadHandler:
@@ -69,10 +89,7 @@ class UploadHandler:
 
     async def serve_upload(self, request: Request) -> Response:
         # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-        is_large = len(request.body) > HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES
-        signer, digest = await verify_request(
-            request, self._shard, self._environment.run_in_worker if is_large else None
-        )
+        signer, digest, chunks = await self._verify_signature(request)
         if request.record_signer is not None:
             request.record_signer(signer.public_key)
         upload = calls.VerifiedUpload(signer.encode(), digest, has_json_body(request), b"", 0)
@@ -86,15 +103,38 @@ class UploadHandler:
             )
             if decision.response is not None:
                 return decision.response
+        chunks = chunks or _ReceivedChunks(data, None)
         for _ in range(MAX_ATTEMPT_COUNT):
-            if (response := await self._store_upload(upload, start, data, request)) is not None:
+            if (response := await self._store_upload(upload, start, chunks, request)) is not None:
                 return response
         return await self._refuse_upload(upload, None, UnavailableError(GRANT_ENDED_DETAIL))
 
+    async def _verify_signature(self, request: Request) -> tuple[VerifierKey, bytes, _ReceivedChunks | None]:
+        """Return the signer, the request's digest, and the chunks if their signature is valid.
+
+        Either signature covers every byte of the body.
+        """
+        if CHUNK_SIGNATURE_HEADER in request.headers:
+            with contextlib.suppress(FormatError, AuthorizationError):
+                size_bytes = len(decode_body(request.body, _UndecodedDelivery, is_json=False).data)
+                # Only the hashed bytes are ever stored, even if `data` is not the last field.
+                data = memoryview(request.body)[len(request.body) - size_bytes :]
+                digests = await hash_in_steps(data)
+                signer, digest = verify_chunk_signature(
+                    request, self._shard, TrailingChunks(size_bytes, digests)
+                )
+                return signer, digest, _ReceivedChunks(data, digests)
+        is_large = len(request.body) > HASH_STEP_CHUNK_COUNT * CHUNK_SIZE_BYTES
+        signer, digest = await verify_request(
+            request, self._shard, self._environment.run_in_worker if is_large else None
+        )
+        return signer, digest, None
+
     async def _store_upload(
-        self, upload: calls.VerifiedUpload, start: int, data: memoryview, request: Request
+        self, upload: calls.VerifiedUpload, start: int, chunks: _ReceivedChunks, request: Request
     ) -> Response | None:
         """Return the signed reply, or None if the grant has ended."""
+        data = chunks.data
         call_state, grant_name = (
             self._environment.call_state,
             (upload.signer, hashlib.sha256(upload.body).digest()),
@@ -111,7 +151,7 @@ class UploadHandler:
             return await self._environment.send_to_state(request)
         # 2. The chunks are those of the entry. No other replica hashes them.
         try:
-            await verify_in_steps(grant.file, start, data)
+            grant.file.verify_chunk_digests(start, len(data), chunks.digests or await hash_in_steps(data))
         except VerificationError as error:
             self._grants.discard_grant(grant_name)
             return await self._refuse_upload(upload, grant.key, error)

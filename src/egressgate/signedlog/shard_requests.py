@@ -47,7 +47,7 @@ from egressgate.transport.rpc import (
     call_endpoint,
     encode_message,
 )
-from egressgate.transport.signed import SIGNER_HEADER, Credentials
+from egressgate.transport.signed import SIGNER_HEADER, Credentials, TrailingChunks
 from egressgate.transport.timing import (
     CALL_TIMEOUT_SECONDS,
     MAX_CALL_SECONDS,
@@ -397,7 +397,9 @@ class ShardRequests(OutboundPaths):
         description, loop = description | {"epoch": message.epoch}, asyncio.get_running_loop()
         body: ChainRequest | EncodedMessage = message
         if isinstance(message, shard.ChunkDelivery | shard.ModelChunkDelivery):
-            body = await self._environment.run_in_worker(functools.partial(encode_message, message))
+            digests = description.get("chunk_digests")  # Of `data`, which is the message's last field.
+            chunks = TrailingChunks(len(message.data), digests) if digests else None
+            body = await self._environment.run_in_worker(functools.partial(encode_message, message, chunks))
         else:
             route = None  # These are the rosters that the request needs.
 

@@ -4,6 +4,7 @@ Bodies can hold un-noised totals, so nothing here copies a body, or the text of 
 an error or a log line.
 """
 
+import contextlib
 import copy
 import hashlib
 import re
@@ -19,7 +20,13 @@ from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.content_coding import deflate_request
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.signed import Credentials, sign_request, verify_reply
+from egressgate.transport.signed import (
+    Credentials,
+    TrailingChunks,
+    add_chunk_signature,
+    sign_request,
+    verify_reply,
+)
 
 Message = TypeVar("Message", bound=msgspec.Struct)
 Reply = TypeVar("Reply", bound=msgspec.Struct)
@@ -54,11 +61,12 @@ def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
 class EncodedMessage(NamedTuple):
     body: bytes
     sha256: bytes
+    chunks: TrailingChunks | None = None
 
 
-def encode_message(message: msgspec.Struct) -> EncodedMessage:
+def encode_message(message: msgspec.Struct, chunks: TrailingChunks | None = None) -> EncodedMessage:
     """Do the costly part of a large `Call`, which a node runs in a worker. Such a call is never deflated."""
-    return EncodedMessage(body := msgspec.msgpack.encode(message), hashlib.sha256(body).digest())
+    return EncodedMessage(body := msgspec.msgpack.encode(message), hashlib.sha256(body).digest(), chunks)
 
 
 def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Message:
@@ -80,11 +88,12 @@ class _ReplyVerifier:
 
     request_digest: bytes
     credentials: Credentials
+    chunk_request_digest: bytes | None = None  # The reply covers the digest whose signature was verified.
     verified_response: Response | None = None
 
     def has_valid_signature(self, response: Response) -> bool:
         try:
-            verify_reply(response, self.request_digest, self.credentials)
+            self._verify_signature(response)
         except UnreachableError:
             return False
         self.verified_response = response
@@ -93,7 +102,13 @@ class _ReplyVerifier:
     def verify_response(self, response: Response) -> None:
         verified_response, self.verified_response = self.verified_response, None
         if response is not verified_response:
-            verify_reply(response, self.request_digest, self.credentials)
+            self._verify_signature(response)
+
+    def _verify_signature(self, response: Response) -> None:
+        if self.chunk_request_digest is not None:
+            with contextlib.suppress(UnreachableError):
+                return verify_reply(response, self.chunk_request_digest, self.credentials)
+        return verify_reply(response, self.request_digest, self.credentials)
 
 
 class Call(Generic[Reply]):
@@ -105,8 +120,8 @@ class Call(Generic[Reply]):
         message: Message | EncodedMessage,
         credentials: Credentials | None,
     ) -> None:
-        body, sha256 = (
-            message if isinstance(message, EncodedMessage) else (msgspec.msgpack.encode(message), b"")
+        body, sha256, chunks = (
+            message if isinstance(message, EncodedMessage) else (msgspec.msgpack.encode(message), b"", None)
         )
         check_request_size(len(body), endpoint.max_request_bytes)
         headers = dict((("content-type", MSGPACK_CONTENT_TYPE), *endpoint.headers))
@@ -118,7 +133,7 @@ class Call(Generic[Reply]):
         self._reply_type = endpoint.reply_type
         self._credentials = credentials
         self._verifier: _ReplyVerifier | None = None
-        self._sign_request()
+        self._sign_request(chunks)
 
     @cached_property
     def deflated_call(self) -> "Call[Reply] | None":
@@ -130,10 +145,14 @@ class Call(Generic[Reply]):
         call._sign_request()
         return call
 
-    def _sign_request(self) -> None:
+    def _sign_request(self, chunks: TrailingChunks | None = None) -> None:
         if self._credentials is not None:
             request, digest = sign_request(self.request, self._credentials)
             self._verifier = _ReplyVerifier(digest, self._credentials)
+            if chunks is not None:
+                request, self._verifier.chunk_request_digest = add_chunk_signature(
+                    request, chunks, self._credentials
+                )
             self.request = replace(request, has_valid_signature=self._verifier.has_valid_signature)
 
     def decode_reply(self, response: Response) -> Reply:

@@ -12,6 +12,7 @@ import hashlib
 import random
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from egressgate.transport.interfaces import Request, Response, Worker
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"
 SIGNATURE_HEADER = "egressgate-signature"
+CHUNK_SIGNATURE_HEADER = "egressgate-chunk-signature"
 SIGNATURE_VERSION = "v1"
 NONCE_SIZE_BYTES = 16
 LARGE_BODY_BYTES = 2**20  # Hashing or scanning a body up to this size blocks the event loop for a few ms.
@@ -30,6 +32,8 @@ LARGE_BODY_BYTES = 2**20  # Hashing or scanning a body up to this size blocks th
 # A signed note cannot contain NUL, so neither message can be mistaken for one.
 _REQUEST_DOMAIN = b"\x00egressgate/request/v1\x00"
 _REPLY_DOMAIN = b"\x00egressgate/reply/v1\x00"
+# The input of every other request digest starts with the audience's length, so it never has this prefix.
+_CHUNKS_DOMAIN = b"\x00egressgate/chunks/v1\x00"
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +47,13 @@ class Credentials:
     nonce: bytes | None = None  # By default, each request draws its own.
 
 
+class TrailingChunks(NamedTuple):
+    """The last `size_bytes` of a request's body, and the concatenated SHA-256 digests of their chunks."""
+
+    size_bytes: int
+    digests: bytes
+
+
 def sign_request(request: Request, credentials: Credentials) -> tuple[Request, bytes]:
     """Return `request` with signature headers, and the digest that its reply must cover."""
     headers = {
@@ -53,6 +64,35 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
     digest = _hash_request(credentials.audience, request.path, headers, request.body, request.body_sha256)
     headers[SIGNATURE_HEADER] = _encode_signature(credentials.signing_key, _REQUEST_DOMAIN + digest)
     return replace(request, headers=headers), digest
+
+
+def add_chunk_signature(
+    request: Request, chunks: TrailingChunks, credentials: Credentials
+) -> tuple[Request, bytes]:
+    """Return the signed `request` with a second signature, and the digest that its reply may cover instead.
+
+    It covers the same bytes through `chunks.digests`, which a shard computes anyway. So that shard hashes
+    each byte once, and one that ignores the header verifies the first signature (journal/chunk-signature.md).
+    """
+    digest = _hash_chunk_request(credentials.audience, request, chunks)
+    signature = _encode_signature(credentials.signing_key, _REQUEST_DOMAIN + digest)
+    return replace(request, headers={**request.headers, CHUNK_SIGNATURE_HEADER: signature}), digest
+
+
+def verify_chunk_signature(
+    request: Request, audience: str, chunks: TrailingChunks
+) -> tuple[VerifierKey, bytes]:
+    """Like `verify_request`. The caller must have computed `chunks.digests` from the received body."""
+    try:
+        signature = _decode_signature(request.headers, CHUNK_SIGNATURE_HEADER)
+        signer = decode_signer(request.headers[SIGNER_HEADER])
+        digest = _hash_chunk_request(audience, request, chunks)
+        signer.verify_message(_REQUEST_DOMAIN + digest, signature)
+    except (KeyError, ValueError, VerificationError, UpgradeNeededError):
+        raise AuthorizationError(
+            f"the request has no valid chunk signature for audience {audience}"
+        ) from None
+    return signer, digest
 
 
 async def verify_request(
@@ -126,6 +166,12 @@ def _hash_request(
     return hashlib.sha256(b"".join(parts) + (body_sha256 or hashlib.sha256(body).digest())).digest()
 
 
+def _hash_chunk_request(audience: str, request: Request, chunks: TrailingChunks) -> bytes:
+    prefix = request.body[: len(request.body) - chunks.size_bytes]
+    prefix_digest = _hash_request(audience, request.path, request.headers, prefix)
+    return hashlib.sha256(_CHUNKS_DOMAIN + prefix_digest + chunks.digests).digest()
+
+
 def _create_reply_message(response: Response, request_digest: bytes, body_sha256: bytes = b"") -> bytes:
     body_sha256 = body_sha256 or hashlib.sha256(response.body).digest()
     return _REPLY_DOMAIN + request_digest + response.status.to_bytes(2) + body_sha256
@@ -139,8 +185,8 @@ def decode_signer(header: str) -> VerifierKey:
     return parse_verifier_key(binascii.a2b_base64(header, strict_mode=True).decode())
 
 
-def _decode_signature(headers: Mapping[str, str]) -> bytes:
-    version, encoded = headers[SIGNATURE_HEADER].split(" ")
+def _decode_signature(headers: Mapping[str, str], name: str = SIGNATURE_HEADER) -> bytes:
+    version, encoded = headers[name].split(" ")
     if version != SIGNATURE_VERSION:
-        raise UpgradeNeededError(f"this release supports only {SIGNATURE_HEADER} {SIGNATURE_VERSION}")
+        raise UpgradeNeededError(f"this release supports only {name} {SIGNATURE_VERSION}")
     return binascii.a2b_base64(encoded, strict_mode=True)
