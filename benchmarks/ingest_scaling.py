@@ -48,12 +48,12 @@ MAX_NIGHT_COUNT = 24  # Of one site, whose windows must not be too old.
 BALANCER_TYPES = {"nginx": Balancer, "haproxy": HaproxyBalancer}
 
 # Of all client processes.
-accepted_bytes, receipted_bytes = (multiprocessing.Value("q", 0) for _ in range(2))
+accepted_bytes, receipted_bytes, accepted_request_count = (multiprocessing.Value("q", 0) for _ in range(3))
 
 
-def add_bytes(counter, size_bytes: int) -> None:
+def increment_counter(counter, amount: int) -> None:
     with counter.get_lock():
-        counter.value += size_bytes
+        counter.value += amount
 
 
 @functools.cache
@@ -70,7 +70,8 @@ class CountingSite(ScriptedSite):
     async def _send_range(self, index: int, chunks: range, route) -> list[int]:
         missing = await super()._send_range(index, chunks, route)
         offsets = self._files[index][0].locate_chunks(chunks)
-        add_bytes(accepted_bytes, offsets.stop - offsets.start)
+        increment_counter(accepted_bytes, offsets.stop - offsets.start)
+        increment_counter(accepted_request_count, 1)
         return missing
 
 
@@ -89,7 +90,7 @@ async def run_sites(
                 return
             await site.prepare_night(has_adapter=True)()
             site.verify_receipts()
-            add_bytes(receipted_bytes, site.size_bytes)
+            increment_counter(receipted_bytes, site.size_bytes)
         raise RuntimeError("the sites have no night left; raise --sites")
 
     for site in sites:
@@ -166,7 +167,7 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
 
     # 2. Sample the rate each second.
     barrier, is_finished = multiprocessing.Barrier(arguments.clients + 1), multiprocessing.Event()
-    accepted_bytes.value = receipted_bytes.value = 0
+    accepted_bytes.value = receipted_bytes.value = accepted_request_count.value = 0
     clients = [
         multiprocessing.Process(
             target=run_client,
@@ -215,6 +216,7 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
     )
     result = {"nodes": node_count, "mb_per_second": round(statistics.mean(rates))}
     result["copies_at_ingest_nodes"] = round(ingest_bytes / receipted_bytes.value, 3)
+    result["mb_per_request"] = round(accepted_bytes.value / accepted_request_count.value / 1e6, 2)
     if arguments.double:
         return result | summarize_doubling(rates)
     result["mb_per_worker_cpu_second"] = round(sum(rates) / cpu_by_label["ingest-worker"])
