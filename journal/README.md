@@ -50,6 +50,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [payload-delivery](payload-delivery.md): Payload files from a gate to its shard
 - [model-files](model-files.md): Model versions are files, and what large Raft records still need
 - [rounded-models](rounded-models.md): Sites pull float32 or bfloat16 weights, and the vendor keeps float64
+- [chunk-signature](chunk-signature.md): A second signature lets a shard hash each uploaded byte once
 - [chunk-transfer](chunk-transfer.md): The chunk transfer's window and hedges
 - [uplink](uplink.md): From a gate's commit to its receipt
 - [adaptive-upload](adaptive-upload.md): Request sizes, slow replicas and repeated bytes

@@ -52,7 +52,7 @@ On a machine with a load average near 20, a site cost the workers 209 to 230 ms 
 | The threads of obstore, with their kernel time | 13 |
 
 The put is unsigned, and its threads spent under 1% in libc, so it adds no hash and probably no copy. The rest is the reception, which is the same as with disks.
-A signature over the chunk digests would save one pass of SHA-256, but changes the protocol. The state processes' profile is flat.
+A [signature over the chunk digests](chunk-signature.md) has since saved one pass of SHA-256. The state processes' profile is flat.
 
 ## Hedges
 

@@ -13,6 +13,7 @@ from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import Withdraw
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.peer_files import PeerFiles
+from egressgate.shard import worker_uploads
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.outbound import Outbound
 from egressgate.transport.interfaces import PeerIdentity
@@ -88,6 +89,15 @@ def list_journalled_chunks(hosts, file):
                 indexes += (chunks := range(record.chunk_start, record.chunk_end))
                 assert record.chunk_digests == file.get_chunk_digests(chunks)
     return sorted(indexes)
+
+
+@simulate_wide_site
+async def test_every_range_has_a_valid_chunk_signature(site):
+    sizes = record_uploads(site)
+    with mock.patch.object(worker_uploads, "verify_request", side_effect=AssertionError("a second hash")):
+        await commit_release(site)
+        await wait_for_receipt(site)
+    assert not has_extra_request(sizes)
 
 
 @simulate_wide_site
