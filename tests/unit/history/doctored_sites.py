@@ -424,6 +424,11 @@ def hide_text_after_a_deflated_body(site: SyntheticSite) -> None:
     exchange.body = events.encode_body(zlib.compress(events.decode_body(exchange.body)) + b"7 rows")
 
 
+@expect_violation(Kind.OPEN_SCHEMA, "only a delivery of chunks")
+def add_chunk_signature_to_another_request(site: SyntheticSite) -> None:
+    site.find_event(events.Exchange).headers.append(("egressgate-chunk-signature", f"v1 {'A' * 86}=="))
+
+
 @expect_violation(Kind.OPEN_SCHEMA, "no such route")
 def send_to_unknown_peer(site: SyntheticSite) -> None:
     site.find_event(events.Exchange).peer_role = "unknown"
