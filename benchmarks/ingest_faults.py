@@ -63,9 +63,11 @@ def upload_adapters(directory: Path, slots: range, machine_count: int, barrier) 
     """Return the seconds and the copies of each site."""
     sent_bytes, send_message = collections.Counter[int](), ClientConnection.send_message
 
-    def count_message(connection: ClientConnection, head: bytes, body: bytes, deadline: float):
+    def count_message(
+        connection: ClientConnection, head: bytes, body: bytes, deadline: float, **options: bool
+    ):
         sent_bytes[current_slot.get(-1)] += len(body)
-        return send_message(connection, head, body, deadline)
+        return send_message(connection, head, body, deadline, **options)
 
     def look_up_host(_host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:
         if flags:

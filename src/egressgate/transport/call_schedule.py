@@ -272,7 +272,14 @@ class CallSchedule(Generic[Target]):
         self._needed_count -= not state.is_answered
         if self._fan_out == "all":
             self.lag_time = min(self.lag_time, now + MAX_HOST_LAG_SECONDS)
-            self._history.record_host_lag(attempt.candidate, is_lagging=now > self.lag_time)
+            # The faster half never lags, or a whole fleet would choose the host that replies first.
+            answered_count = sum(target.is_answered for target in self._targets.values())
+            is_in_slower_half = 2 * answered_count >= len(
+                {candidate.target for candidate in self._candidates}
+            )
+            self._history.record_host_lag(
+                attempt.candidate, is_lagging=is_in_slower_half and now > self.lag_time
+            )
         # A straggler that lags by more has not recovered. A target's second path may have had to connect.
         if now <= self._end_time + (MIN_REPEAT_SECONDS if state.is_answered else MIN_OVERDUE_SECONDS):
             self._history.record_reply(attempt.candidate, is_first=not state.is_answered)

@@ -17,6 +17,7 @@ from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MAX_CALL_SECONDS, POLL_INTERVAL_SECONDS, draw_backoff_seconds
 from egressgate.transport.transfer_window import (
+    INITIAL_DELIVERY_CHUNK_COUNT,
     MAX_WINDOW_FRACTION,
     DeliveryPath,
     DeliveryWindow,
@@ -88,7 +89,10 @@ async def deliver_files(
     loop = asyncio.get_running_loop()
     end_times = path.avoidance_end_times
     urls = sorted(urls, key=lambda url: (is_url_suspect(url), loop.time() < end_times.get(url, 0)))
-    race = ReplicaRace(urls, path.round_trip_seconds, loop.time(), record_progress, is_url_suspect)
+    is_short = sum(upload.chunk_count for upload in uploads) <= INITIAL_DELIVERY_CHUNK_COUNT
+    race = ReplicaRace(
+        urls, path.round_trip_seconds, loop.time(), record_progress, is_url_suspect, paces_startup=is_short
+    )
     max_range_length = min(upload.max_range_length for upload in uploads)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)
     await _Transfer(uploads, window, race, None).run(MAX_CALL_SECONDS)

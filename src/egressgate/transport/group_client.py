@@ -187,7 +187,7 @@ async def _call_group(
         http = attempt.bind_client(paths[attempt.via])
         if route is not None:
             route.url, route.monitor = attempt.target, attempt.monitor
-            route.size_bytes = len(call.request.body)
+            route.size_bytes, attempt.monitor.paces_startup = len(call.request.body), route.paces_startup
         if negotiator is None:
             sent_call = call
             response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)

@@ -87,7 +87,9 @@ class PooledHttpClient:
             connection.on_heartbeat = lambda: monitor.wake_caller()
             if request.monitor is not None:
                 monitor.read_progress = connection.track_progress(has_proxy=route.proxy_url is not None)
-            exchange = connection.send_message(head, request.body, deadline)
+            exchange = connection.send_message(
+                head, request.body, deadline, paces_startup=monitor.paces_startup
+            )
             progress = monitor.read_progress() if connection.detector.probe_time < math.inf else None
             if progress and progress.loss_time < now + MIN_OVERDUE_SECONDS:
                 monitor.wake_caller()

@@ -56,7 +56,9 @@ class ClientConnection(MessageReader[HttpResponseParser]):
     def server_identity(self) -> PeerIdentity | None:
         return get_peer_identity(self.transport)
 
-    def send_message(self, head: bytes, body: bytes, deadline: float) -> asyncio.Future[Response]:
+    def send_message(
+        self, head: bytes, body: bytes, deadline: float, *, paces_startup: bool = False
+    ) -> asyncio.Future[Response]:
         if not self.is_parsing or self.transport.is_closing():
             raise ConnectionResetError("the server closed the connection")
         loop = asyncio.get_running_loop()
@@ -67,8 +69,9 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         write_message(self.transport, head, body)  # Under BBR, this would not restart the window.
         if len(body) >= CHUNK_SIZE_BYTES:
             self._is_paced = enable_pacing(self.detector.socket)
-            if self._is_paced and self._send_time >= self._upload_end_time + STALE_RATE_SECONDS:
-                pace_startup(self.detector.socket)
+            was_idle = self._send_time >= self._upload_end_time + STALE_RATE_SECONDS
+            if paces_startup and self._is_paced and was_idle:
+                pace_startup(self.detector.socket, response.done)
             self._upload_end_time = math.inf
         return response
 

@@ -3,11 +3,15 @@
 BBR's start-up ignores delay and loss. It overflows a slow uplink's queue, and in a fleet's burst the
 vendor's, which drops other sites' entries too. So while the round trip shows a queue, a connection sends
 below its delivery rate. A near site sees that first, and so yields to distant ones, which cannot catch up.
+
+Only short uploads do so. Other traffic and jitter also look like a queue, and BBR needs many seconds to
+recover from the limit.
 """
 
 import asyncio
 import collections
 import socket
+from collections.abc import Callable
 
 from egressgate.transport.sockets import (
     UNLIMITED_BYTES_PER_SECOND,
@@ -47,13 +51,13 @@ class PacingLimit:
             self.bytes_per_second = max(DECREASE_FACTOR * rate, MIN_LIMIT_BYTES_PER_SECOND)
 
 
-def pace_startup(tcp_socket: socket.socket) -> None:
-    """Limit the rate of the upload that starts now, for `PACING_STARTUP_SECONDS`. BBR then has its own."""
+def pace_startup(tcp_socket: socket.socket, is_finished: Callable[[], bool]) -> None:
+    """Limit the rate of a new request, until it `is_finished` or for `PACING_STARTUP_SECONDS`."""
     loop, limit = asyncio.get_running_loop(), PacingLimit()
     end_time = loop.time() + PACING_STARTUP_SECONDS
 
     def update_limit() -> None:
-        if (now := loop.time()) >= end_time or tcp_socket.fileno() < 0:
+        if (now := loop.time()) >= end_time or is_finished() or tcp_socket.fileno() < 0:
             limit_pacing_rate(tcp_socket, UNLIMITED_BYTES_PER_SECOND)
             return
         if (state := read_transfer_state(tcp_socket)).has_unacknowledged_data:

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from egressgate.shard.file_forwarding import ChunkForwarder
 from egressgate.shard.peer_messages import ForwardsRequest
 from egressgate.shard.peers import Peer
 from tests.simulation.runtime.loop import get_loop_seconds
@@ -57,3 +58,18 @@ async def test_replica_does_not_send_the_gate_to_peers_that_each_await_another_r
         slow_member_id = 2
         await send_range(vendor, site, index, range(2, CHUNK_COUNT))
         assert (await send_range(vendor, site, index, range(0))).indexes == []
+
+
+@simulate_vendor(site_count=1)
+async def test_replica_that_reaches_no_peer_sends_no_heartbeat_for_its_forwards(vendor):
+    async def wait_with_mock_heartbeat(forwarder, forwards, _send_heartbeat):
+        return await wait_for_majority(forwarder, forwards, send_heartbeat)
+
+    wait_for_majority, send_heartbeat = ChunkForwarder.wait_for_majority, mock.Mock()
+    site, index = await deliver_entry(vendor)
+    with (
+        delay_calls_to(0, 3.0),
+        mock.patch.object(ChunkForwarder, "wait_for_majority", wait_with_mock_heartbeat),
+    ):
+        await send_range(vendor, site, index, range(2))
+    send_heartbeat.assert_not_called()

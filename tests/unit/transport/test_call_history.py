@@ -75,3 +75,16 @@ def test_first_delivery_on_a_long_path_is_not_hedged_before_its_acknowledgement(
     schedule.record_progress(attempt, RequestProgress(0, is_acknowledged=False, loss_time=0.625))
     schedule.mark_overdue_attempts(round_trip_seconds, is_stall_confirmed=True)
     assert schedule.start_due_attempts(round_trip_seconds) == []
+
+
+def test_fleet_does_not_converge_on_the_host_whose_witness_replies_first() -> None:
+    urls = [f"https://host-{index}.example:7410" for index in range(3)]
+    witnesses = [Candidate(url.replace("7410", "7400")) for url in urls]
+    gate_counts: Counter[str] = Counter()
+    for seed in range(300):
+        history = CallHistory(random.Random(seed))
+        schedule = CallSchedule(history, witnesses, deadline=60, needed_count=2, fan_out="all")
+        for attempt, reply_time in zip(schedule.start_due_attempts(0), (0.02, 0.1, 0.11), strict=True):
+            schedule.record_reply(attempt, reply_time)
+        gate_counts[history.shuffle_targets(urls)[0]] += 1
+    assert max(gate_counts.values()) < 0.6 * gate_counts.total() and gate_counts[urls[2]] == 0

@@ -3,19 +3,26 @@
 import asyncio
 import socket
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import uvloop
 
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.transport import sockets, startup_pacer
+from egressgate.transport import http_connection, sockets, startup_pacer
+from egressgate.transport.chunk_transfer import FileUpload, deliver_files
 from egressgate.transport.config import OutboundConfig
+from egressgate.transport.group_client import ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.router import Router
-from egressgate.transport.timing import PACING_STARTUP_SECONDS
+from egressgate.transport.rpc import Call, Endpoint
+from egressgate.transport.timing import PACING_INTERVAL_SECONDS, PACING_STARTUP_SECONDS
+from egressgate.transport.transfer_window import DeliveryPath
 from tests.simulation.runtime.loop import run_simulation
+from tests.unit.transport.support import Text
 from tests.unit.transport.test_connections import WAIT_TIMEOUT_SECONDS, Organisation, serve_echo
 
 
@@ -98,19 +105,74 @@ def test_limit_is_below_the_delivery_rate_only_while_there_is_a_queue(
     assert limit.bytes_per_second >= min(1.09 * expected_limit, sockets.UNLIMITED_BYTES_PER_SECOND)
 
 
-def test_queue_that_stays_limits_only_the_start_of_an_upload(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize(
+    ("is_finished", "first_limit"),
+    [(False, startup_pacer.MIN_LIMIT_BYTES_PER_SECOND), (True, sockets.UNLIMITED_BYTES_PER_SECOND)],
+)
+def test_queue_that_stays_limits_only_the_start_of_an_upload(
+    monkeypatch: pytest.MonkeyPatch, is_finished: bool, first_limit: float
+) -> None:
     async def read_limits() -> list[int]:
         limits = []
         with socket.socket() as tcp_socket:
-            startup_pacer.pace_startup(tcp_socket)
+            startup_pacer.pace_startup(tcp_socket, lambda: is_finished)
             for _ in range(2):
                 await asyncio.sleep(0.6 * PACING_STARTUP_SECONDS)
                 limits.append(tcp_socket.getsockopt(socket.SOL_SOCKET, sockets.SO_MAX_PACING_RATE))
         return limits
 
     monkeypatch.setattr(startup_pacer, "read_transfer_state", lambda _: build_state(0, 0.5))
-    expected = [startup_pacer.MIN_LIMIT_BYTES_PER_SECOND, sockets.UNLIMITED_BYTES_PER_SECOND]
+    expected = [first_limit, sockets.UNLIMITED_BYTES_PER_SECOND]
     assert run_simulation(read_limits()) == expected
+
+
+@pytest.mark.parametrize(("chunk_counts", "expected_count"), [([9], 1), ([9, 9], 1), ([40], 0)])
+def test_only_a_short_upload_on_an_idle_connection_yields_to_a_queue(
+    monkeypatch: pytest.MonkeyPatch, chunk_counts: list[int], expected_count: int
+) -> None:
+    async def accept_request(_: Request) -> Response:
+        return Response(200, Call(endpoint, Text("stored"), None).request.body)
+
+    async def upload_file(client: ShardClient, url: str, chunk_count: int) -> None:
+        async def send_range(chunks: range, route: RangeRoute) -> set[int]:
+            call = Call(endpoint, Text("a" * len(chunks) * CHUNK_SIZE_BYTES), None)
+            await client.send_call(call, WAIT_TIMEOUT_SECONDS, route=route)
+            missing_indexes.difference_update(chunks)
+            return missing_indexes
+
+        missing_indexes = set(range(chunk_count))
+        await deliver_files([FileUpload(chunk_count, send_range)], [url, url], DeliveryPath(0.02))
+
+    async def upload_files() -> None:
+        router = Router()
+        router.add_raw("POST", endpoint.path, accept_request, None, max_request_bytes=2**23)
+        async with (
+            serve_http("127.0.0.1:0", router, None) as server,
+            create_outbound_client(OutboundConfig()) as http,
+        ):
+            url = f"http://127.0.0.1:{server.port}"
+            for chunk_count in chunk_counts:
+                await upload_file(ShardClient(http, [url], None), url, chunk_count)
+
+    endpoint = Endpoint("/v1/test-chunks", Text, Text, 2**23)
+    monkeypatch.setattr(sockets, "MIN_PACED_ROUND_TRIP_SECONDS", 0)
+    monkeypatch.setattr(http_connection, "STALE_RATE_SECONDS", 1000)
+    monkeypatch.setattr(ReplicaRace, "needs_trial", lambda *_: False)  # A trial opens another connection.
+    monkeypatch.setattr(http_connection, "pace_startup", pace_startup := mock.Mock())
+    uvloop.run(upload_files())
+    assert pace_startup.call_count == expected_count
+
+
+@pytest.mark.xfail(strict=True, reason="the pacing takes jitter for a queue")
+def test_jitter_without_a_queue_does_not_limit_an_upload() -> None:
+    limit, bytes_per_second = startup_pacer.PacingLimit(), 10e6
+    delivered_bytes = 0.0
+    for index, round_trip_seconds in enumerate([0.06, 0.09, 0.04, 0.08] * 10):
+        limit.record_state(
+            build_state(int(delivered_bytes), round_trip_seconds), index * PACING_INTERVAL_SECONDS
+        )
+        delivered_bytes += min(bytes_per_second, limit.bytes_per_second) * PACING_INTERVAL_SECONDS
+    assert limit.bytes_per_second > bytes_per_second / 2
 
 
 def test_transfer_state_has_the_kernels_counts_of_sent_bytes() -> None:
@@ -121,3 +183,30 @@ def test_transfer_state_has_the_kernels_counts_of_sent_bytes() -> None:
         client.sendall(bytes(1000))
         state = sockets.read_transfer_state(client)
     assert state.sent_bytes - state.retransmitted_bytes == 1000
+
+
+@pytest.mark.parametrize(
+    ("acknowledged_bytes", "retransmitted_bytes", "is_lossy"),
+    [(10**5, 50_000, True), (10**5, 15_000, False), (0, 50_000, False)],
+    ids=["lossy link", "one lost flight", "dead server"],
+)
+def test_link_is_lossy_only_by_retransmissions_before_the_last_acknowledgement(
+    tmp_path: Path, acknowledged_bytes: int, retransmitted_bytes: int, is_lossy: bool
+) -> None:
+    async def read_is_lossy() -> bool:
+        async with serve_echo(Organisation(tmp_path)) as (http, url):
+            await http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+            (connection,) = http._pools[url].connections
+            with (
+                mock.patch.object(http_connection, "read_transfer_state", side_effect=[start, end]),
+                mock.patch.object(connection, "_exchange", mock.Mock()),
+            ):
+                return connection.track_progress(has_proxy=False)().is_lossy
+
+    start = sockets.read_transfer_state(None)
+    end = start._replace(
+        acknowledged_bytes=acknowledged_bytes,
+        sent_bytes=2 * retransmitted_bytes,
+        retransmitted_bytes=retransmitted_bytes,
+    )
+    assert uvloop.run(read_is_lossy()) == is_lossy

@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from egressgate.limits import CHUNK_SIZE_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.call_schedule import CallSchedule
 from egressgate.transport.group_client import ShardClient
@@ -14,9 +14,16 @@ from egressgate.transport.interfaces import RequestProgress, Response
 from egressgate.transport.replica_race import RangeRoute, ReplicaRace
 from egressgate.transport.rpc import Call, Endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MIN_BYTES_PER_SECOND
+from egressgate.transport.transfer_window import DeliveryPath, DeliveryWindow
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.unit.transport.support import Text
-from tests.unit.transport.test_replica_race import ADAPTER_CHUNK_COUNT, URLS, Shard, compute_link_seconds
+from tests.unit.transport.test_replica_race import (
+    ADAPTER_CHUNK_COUNT,
+    LLM_CHUNK_COUNT,
+    URLS,
+    Shard,
+    compute_link_seconds,
+)
 
 SLOW_MBIT = 0.1
 
@@ -127,3 +134,46 @@ def test_range_that_trickles_after_a_congestion_gets_another_trial():
     race.record_reply(race.start_request(1, 25, is_trial=True), 28)
     assert race.list_overtaken_routes(32) == []
     assert [race.needs_trial(0, now) for now in (30, 32)] == [False, True]
+
+
+def test_call_polls_a_silent_range_on_a_lossy_link():
+    candidates = list(map(Candidate, URLS))
+    schedule = CallSchedule(
+        CallHistory(random.Random(0)), candidates, math.inf, chunk_seconds=6, is_raced=True
+    )
+    (attempt,) = schedule.start_due_attempts(0)
+    schedule.record_progress(attempt, RequestProgress(0, 0.1, loss_time=0.3, is_lossy=True))
+    schedule.mark_overdue_attempts(2, is_stall_confirmed=True)
+    assert schedule.get_retry_time(2) <= 2.5
+
+
+@pytest.mark.parametrize("is_lossy", [True, False])
+def test_silent_range_on_a_lossy_link_gets_its_trial_later(is_lossy):
+    race = ReplicaRace(URLS, 0.02, 0)
+    route = race.start_request(8, 0)
+    route.monitor.read_progress = lambda: RequestProgress(0, 0.1, is_acknowledged=False, is_lossy=is_lossy)
+    race.read_progress(0.1)
+    assert [race.needs_trial(0, now) for now in (1.5, 5)] == [not is_lossy, True]
+
+
+@pytest.mark.parametrize(("heartbeat_seconds", "is_blocked"), [(0.0, True), (0.5, False)])
+def test_range_that_has_reached_a_hung_replica_is_not_blamed_on_a_proxy(heartbeat_seconds, is_blocked):
+    race = ReplicaRace(URLS, 0.02, 0)
+    route = race.start_request(8, 0)
+    route.monitor.read_progress = lambda: RequestProgress(0, 0.1, heartbeat_seconds=heartbeat_seconds)
+    race.read_progress(0.1)
+    assert race.is_blocked(route, 10) == is_blocked
+
+
+@pytest.mark.parametrize(("round_trip_seconds", "expected_count"), [(0.02, 2), (0.25, 4)])
+def test_file_of_16_mib_gets_further_connections_only_on_a_distant_path(round_trip_seconds, expected_count):
+    assert DeliveryPath(round_trip_seconds).count_connections(128) == expected_count
+
+
+@pytest.mark.parametrize(("latency_seconds", "expected_count"), [(0.4, 4), (0.8, 2)])
+def test_upload_goes_on_with_two_requests_once_one_takes_half_a_second(latency_seconds, expected_count):
+    window = DeliveryWindow(DeliveryPath(0.02), [LLM_CHUNK_COUNT], MAX_DELIVERY_CHUNK_COUNT)
+    for _ in range(6):
+        range_length = window.range_length
+        window.record_reply(range_length, range_length * window.request_count, latency_seconds, 100)
+    assert window.request_count == expected_count

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import ssl
 import tracemalloc
@@ -16,7 +17,7 @@ from egressgate.transport.heartbeats import HEARTBEATS_HEADER, HEARTBEATS_VERSIO
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.http_server import ServerLimits, serve_http
-from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.interfaces import Request, RequestMonitor, Response
 from egressgate.transport.router import Router
 from egressgate.transport.tls import create_outbound_context, create_server_context
 from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation, wait_until
@@ -199,5 +200,24 @@ def test_server_wakes_for_the_last_bytes_of_a_body_and_for_the_next_request(tmp_
                 reply = await run_operation(tls.read)
                 assert reply.startswith(b"HTTP/1.1 200") and reply.endswith(b"\n%d." % size_bytes)
             writer.close()
+
+    uvloop.run(run())
+
+
+def test_server_that_answers_no_upload_still_reports_the_arrival_of_a_body(tmp_path):
+    async def run():
+        may_reply = asyncio.Event()
+        async with (
+            serve_uploads(tmp_path, may_reply) as (server, url, config),
+            create_outbound_client(config) as http,
+        ):
+            request = Request("POST", UPLOAD.path, UPLOAD.body, monitor=RequestMonitor())
+            last_answer_time = mock.PropertyMock(return_value=-math.inf)
+            with mock.patch.object(type(server.uploads), "answer_time", last_answer_time, create=True):
+                upload = asyncio.create_task(http.send_request(url, request, WAIT_TIMEOUT_SECONDS))
+                await wait_until(lambda: server.scheduler.tasks)
+                await wait_until(lambda: request.monitor.read_progress().heartbeat_seconds > 0)
+            may_reply.set()
+            assert (await upload).status == 200
 
     uvloop.run(run())
