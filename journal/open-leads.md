@@ -27,7 +27,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Part | Lead |
 | --- | --- |
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. Three more runs had none: the longest wait was 2.9 s with one driver and proxy process for all sites, and 1.2 and 1.6 s with one for each. So that process is the probable cause |
-| Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Pacing was not tried beside other traffic that keeps a queue full, and probably takes jitter for a queue. In two nights of `releaser serve`, 84% and 94% of the gates preferred one replica, probably because the other hosts' witnesses lagged. One merge took 20 s while a shard replica refused its peers' connections |
+| Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Beside other traffic, two of seven uploads took three times the median. After a route's round trip has grown, an open connection is [up to four times as slow](upload-pacing.md#an-independent-test) as plain TCP. BBR's outdated least round trip probably explains both. No night has confirmed [the spread of the gates over the replicas](bugs/fleet_converges_on_fastest_host.md). One merge took 20 s while a shard replica refused its peers' connections |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
 | Gate | OpenDP's variable time is now part of the latency that the vendor sees |
 | Releaser | It unpacks a summed part into 336 MB of new pages, and packs it again for the upload. With 17 sites on a machine, first-touch page faults were 28% of all samples. Keeping the totals packed would save most of the releaser's share |

@@ -62,6 +62,29 @@ That evidence was wrong three times, and each error gave a p99 of about 11 s, or
 
 After these corrections, two nights had a p99 of 7.7 and 7.5 s, against 8.9 to 10.9 s before.
 
+## An independent test
+
+A tester (a model) ran `benchmarks.shard_upload` on a busy machine, over a variant of its link with a queue, loss, and a delay that was drawn again every 20 ms without reordering.
+The link had 100 Mbit/s and 20 ms unless stated. Cells are seconds, with the number of uploads if it exceeds one.
+
+| Case | Plain TCP with CUBIC | Before the pacing | All uploads paced | [Only short ones](bugs/pacing_slows_large_uploads.md) |
+| --- | --- | --- | --- | --- |
+| 40 MiB, jitter of up to 80 ms | 5.0 to 6.8 | 4.8 to 12.0 (8) | 14.5 to 18.0 (4) | 4.9 to 9.8 (7) |
+| 40 MiB beside two flows, with a queue of 200 ms | 8.4 to 14.1 | 7.8 to 19.9, median 12 (8) | 16.4 to 23.3, median 22 (4) | 10.0 to 35.6, median 12 (7) |
+| 1 MiB, that jitter | 0.8 to 1.2 | 1.1 to 1.5 (4) | 4.1 to 4.2 (4) | Unchanged code |
+| 1 MiB after the round trip of an open connection rose to 80 ms | 0.7 | 2.9 (2) | 4.5 (2) | Unchanged code |
+| 40 MiB, the same | 4.1 | 14.8 | 10.2 | |
+| 40 MiB, a queue of 3 ms; of 1 s | 11.7; 3.6 | 3.9; 3.9 | 4.4; 4.0 | |
+| 40 MiB, 80 ms and 1% loss | | 16.8 | 5.9 | |
+| 40 MiB, a NAT that resets; that forgets | | 4.5; 5.8 | 4.9; 5.6 | |
+| 40 MiB, both peers' workers paused until their replacement | | 10.0 | 10.3 | |
+
+The NAT's faults cost 1.21 to 1.25 copies in both versions, and the paused workers 1.18 before and 1.30 after. Without BBR, 40 MiB took 3.9 s, with jitter 6.6 to 6.9 s, and beside the flows 23 to 25 s.
+
+Behind an egress proxy, both versions tied, and an adapter took 10 s after a NAT beyond the proxy had forgotten its connection.
+
+**Wrong guess:** that two connections instead of four explained the remaining spread. Four took 7.4 to 9.0 s with jitter, and 7.6 to 29 s beside the flows.
+
 ## Left open
 
 - Jitter of over 30 ms looks like a queue. The least round trip of an interval would tell them apart, but the kernel reports only a smoothed one.
