@@ -26,6 +26,8 @@ def test_status_shows_arrivals_and_explains_each_site_without_the_window(create_
     assert cluster.run_as("operator", "fleet", "status", "--window", "2030-02-10")["counts"] == {
         "not-joined": 3
     }
+    error = cluster.run_as("operator", "fleet", "status", "--window", "9999-12-31", expected_exit_code=2)
+    assert "within 366 days of today" in error["error"]["message"]
 
     site = status["sites"][0]
     audited_budget = cluster.run_as("auditor", "audit")["budget"]

@@ -230,7 +230,8 @@ def _qualify_state(read: SiteRead, state: vendor.WindowState) -> SiteState:
 
 def _mark_removed(site: FleetSite) -> FleetSite:
     unset_fields = dict.fromkeys(("late_queries", "due_time", "window_states"), msgspec.UNSET)
-    return replace(site, state="removed", unavailable_reason=None, is_late=False, budget=None, **unset_fields)
+    site = replace(site, is_late=False, is_paused=False, budget=None, **unset_fields)
+    return replace(site, state="removed", unavailable_reason=None)
 
 
 async def _load_proven_positions(session: Session, history: History, reads: Iterable[SiteRead]) -> bool:

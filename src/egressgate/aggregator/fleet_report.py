@@ -32,7 +32,11 @@ class FleetReport(NamedTuple):
         for site in self.sites:
             for window, state in (site.window_states or {}).items():
                 counts.setdefault(window, Counter())[state] += 1
-        return dict(sorted(counts.items()))
+        # A site whose shard did not reply has no `window_states`.
+        unknown = Counter(
+            site.state for site in self.sites if site.state == "unknown" and not site.window_states
+        )
+        return {window: states + unknown for window, states in sorted(counts.items())}
 
     def summarize_window(self) -> str:
         summary = format_counts(Counter(site.state for site in self.sites)) or "no site is enrolled"

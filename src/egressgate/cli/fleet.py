@@ -62,8 +62,8 @@ def show_status(
     time_seconds = int(read_time_seconds(load_config(config, OperatorConfig).clock_file))
     today = convert_to_date(time_seconds)
     window = window_time.date() if window_time else today - datetime.timedelta(days=1)
-    if (today - window).days > MAX_LOOKBACK_DAYS:
-        raise InputError(f"--window must be at most {MAX_LOOKBACK_DAYS} days old")
+    if abs(today - window).days > MAX_LOOKBACK_DAYS:
+        raise InputError(f"--window must be within {MAX_LOOKBACK_DAYS} days of today")
     if html_file is not None:
         resolve_output_path(html_file)
     report = run_operation(

@@ -42,7 +42,7 @@ async def build_site_outlook(
     )
     base_versions = await find_base_versions(replica, snapshot, last_window) if last_window else ()
     return SiteOutlook(
-        is_paused=ledger.is_paused,
+        is_paused=ledger.is_paused and not ledger.is_closed,
         due_time=due_seconds,
         is_past_due=now_seconds >= due_seconds,
         base_version=max(base_versions, default=None),

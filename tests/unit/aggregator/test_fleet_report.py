@@ -8,11 +8,12 @@ from msgspec.structs import replace
 from egressgate.aggregator.fleet_report import FleetReport, fetch_fleet_report
 from egressgate.aggregator.versions import merge_releases
 from egressgate.errors import VerificationError
-from egressgate.ledger.commands import Pause, Resume, SetLifetimeCap
+from egressgate.ledger.commands import Close, Pause, Resume, SetLifetimeCap
 from egressgate.ledger.period import convert_to_date
 from egressgate.lineage.recipe import Recipe
 from tests.support.site_log import WEEKLY_PLAN_TOML, SiteLogBuilder
 from tests.unit.aggregator.test_fleet_status import get_window, set_day
+from tests.unit.aggregator.test_removed_sites import remove_first_site
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor
 
 HOUR_DAYS = 1 / 24
@@ -168,3 +169,26 @@ async def test_site_whose_budget_renews_is_due_at_its_usual_time(vendor: Simulat
         set_day(vendor, renewal_day + day)
         cells += list_cells(await fetch_report(vendor), "Now")
     assert cells == [None, "due by 04-01 05:00", "late", "late"]
+
+
+@simulate_vendor(site_count=2)
+async def test_site_that_has_left_is_not_paused(vendor: SimulatedVendor) -> None:
+    for site in vendor.sites:
+        site.activate_format().append_command(Pause())
+    vendor.sites[1].append_command(Close())
+    for site in vendor.sites:
+        await vendor.deliver_log(site)
+    await remove_first_site(vendor)
+    set_day(vendor, 1)
+    report = await fetch_report(vendor)
+    assert (list_cells(report, "State"), list_cells(report, "Now")) == (["removed", "closed"], [None, None])
+
+
+@simulate_vendor(site_count=2, shard_count=2)
+async def test_each_window_since_the_merge_counts_the_unknown_sites(vendor: SimulatedVendor) -> None:
+    for day in (1, 2):
+        await deliver_night(vendor, day, *vendor.sites)
+    for host in vendor.shards[1]:
+        host.kill_process()
+    counts = (await fetch_report(vendor, is_since_merge=True)).count_window_states()
+    assert counts == {get_window(day): {"delivered": 1, "unknown": 1} for day in (0, 1)}
