@@ -70,9 +70,42 @@ class WithdrawalSchedule(FileSchedule):
         return []
 
 
+class LostFileSchedule(FileSchedule):
+    """Its only step merges while the shard lacks a file for which it has signed a receipt."""
+
+    async def _run_step(self) -> list[asyncio.Task[None]]:
+        site, queries, hosts = self._sites[0], ["tasks", "update"], self.deployment.shard_hosts
+        if not self._history.releases:
+            await site.release_window(site.get_today() - datetime.timedelta(days=1), queries, 30, "delivered")
+            await asyncio.sleep(5)
+            earlier_paths = {path for host in hosts for path in host.drive.files}
+            await site.release_window(site.get_today(), queries, 30, "delivered")
+            with patch.object(file_delivery, "upload_missing_files", side_effect=UnavailableError("no path")):
+                for host in hosts:
+                    host.kill_process()
+                    for path in host.drive.files.keys() - earlier_paths:
+                        if path.startswith("payloads-"):
+                            del host.drive.files[path]
+                    host.start_process()
+                await asyncio.sleep(5)
+                with contextlib.suppress(UnavailableError):
+                    await self._operator.merge_version("first", 30)
+        return []
+
+
+SCHEDULE_TYPES = {
+    "merge-skips-later-withdrawal": WithdrawalSchedule,
+    "merge-hides-unread-entries": LostFileSchedule,
+}
+
+
+def test_merge_reports_a_site_whose_receipted_file_the_shard_has_lost():
+    run_file_seed(0, LostFileSchedule)
+
+
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_file_mutation_is_caught_by_the_check_of_its_rule(name):
-    schedule_type = WithdrawalSchedule if name == "merge-skips-later-withdrawal" else FileSchedule
+    schedule_type = SCHEDULE_TYPES.get(name, FileSchedule)
     with MUTATIONS[name](), pytest.raises(ViolationError, match=CHECK_BY_MUTATION[name]):
         for seed in range(SEEDS_PER_TEST):
             run_file_seed(seed, schedule_type)
