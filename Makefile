@@ -19,7 +19,8 @@ demo: install
 TIMED_TESTS := tests/faults/test_stalls.py tests/faults/test_exclusion.py
 
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile --ignore tests/faults --ignore tests/open_bugs
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist loadfile $(addprefix --ignore=tests/,simulation faults open_bugs)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 20 --dist worksteal tests/simulation
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal tests/faults $(addprefix --ignore=,$(TIMED_TESTS))
 	$(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --maxprocesses 3 $(TIMED_TESTS)
 	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal tests/open_bugs
