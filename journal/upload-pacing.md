@@ -74,6 +74,7 @@ The link had 100 Mbit/s and 20 ms unless stated. Cells are seconds, with the num
 | 1 MiB, that jitter | 0.8 to 1.2 | 1.1 to 1.5 (4) | 4.1 to 4.2 (4) | Unchanged code |
 | 1 MiB after the round trip of an open connection rose to 80 ms | 0.7 | 2.9 (2) | 4.5 (2) | Unchanged code |
 | 40 MiB, the same | 4.1 | 14.8 | 10.2 | |
+| 1 MiB at 4 Mbit/s after a rise to 250 ms; 3.6 s without the rise | 4.2 | 14.9, then 7.2 | | 15.1, then 7.9 |
 | 40 MiB, a queue of 3 ms; of 1 s | 11.7; 3.6 | 3.9; 3.9 | 4.4; 4.0 | |
 | 40 MiB, 80 ms and 1% loss | | 16.8 | 5.9 | |
 | 40 MiB, a NAT that resets; that forgets | | 4.5; 5.8 | 4.9; 5.6 | |
