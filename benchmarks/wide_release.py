@@ -81,6 +81,7 @@ async def time_releases(cluster: Cluster, plan: Plan, arguments: argparse.Namesp
                 query = plan.get_query(release.query)
                 expected = totals[query.name] * get_grid_step(query)
                 workload.check_values(query, release.values, expected, 0, release.sigma)
+            del release  # Its list of values would be collected or freed during the next timed release.
     return {
         "median_ms": round(1000 * statistics.median(seconds[1:]), 1),
         "max_ms": round(1000 * max(seconds[1:]), 1),
