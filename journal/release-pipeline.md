@@ -76,3 +76,45 @@ So on loopback a push only moves time into the upload. It stays for its 31% on a
 **Abandoned uploads.** Payloads in memory may now take 160 MiB, and a new upload evicts any that has been silent for 5 s. After seven abandoned ones in a row, the leader peaked at 202 MiB and a follower at 247. The longest wait was 3 s.
 
 **Beside a wide release.** `benchmarks.wide_interference`, with 50 Mbit/s shared by the replicas, 0.3 to 8 s into the wide release, at a load of 42 on 32 cores: a small release was logged in 0.12 to 0.21 s, a command took 0.22 to 0.32, and a stop 0.07 to 0.15.
+
+## Fewer new pages
+
+In the LLM night, 17 sites share 8 cores, and 28% of the samples were first-touch page faults. Two changes followed.
+
+1. **Summed totals stay packed.** The releaser keeps the part's verified blocks, and unpacks each range into one reused buffer. The upload's width is still at least five bytes.
+   `compute_totals` must return int64 values, so it briefly holds both forms.
+2. **A gate uses one arena of `malloc`, and keeps up to 64 MiB of freed memory.**
+
+`benchmarks.wide_forms --forms api --repeats 3`, three times for each commit in turn, at a load of about 46 on 32 cores. The releaser's peak includes the benchmark's own memory.
+
+| | Before (`4ff5bca9`) | Packed (`db4513e3`) | And the allocator (`d2ffb2bd`) |
+| --- | --- | --- | --- |
+| The releaser's peak, MiB | 461-486 | 263-288 | 264-285 |
+| The leader's peak, MiB | 164-167 | 162-170 | 135-141 |
+| The leader's page faults, first release | 12,300-12,500 | 10,800-14,700 | 2,700-3,000 |
+| The same, later releases | 3,400-7,500 | 4,100-8,800 | 190-590 |
+| The releaser's CPU seconds, median | 0.86 | 0.94 | 0.89 |
+| The leader's | 1.52 | 1.47 | 1.46 |
+| The two followers' | 0.50 | 0.50 | 0.45 |
+
+**On this machine both changes save memory, and no measurable time,** because a new huge page is cheap here. The night's machines pay more for one, and were not part of this comparison.
+By itself, one arena gave a peak of 123 to 126 MiB, and the thresholds 187 to 189 MiB, with about 5,000 faults in a first release. At 134,217,728 values, the peak fell from 288-341 to 220-295 MiB.
+
+**The benchmark was wrong by about 0.3 s.** `wide_release` kept the previous release's list of 41,943,040 floats, and its releaser then took 0.77 to 0.79 CPU seconds, not 0.44 to 0.50.
+Without the list, three medians from the totals to the receipt are 1.12, 1.15 and 1.28 s at a load of about 12, and 1.22, 1.15 and 1.19 s for `4ff5bca9`. So the release is at its target of 1.2 s, without margin, and was before.
+
+What remains is flat. CPU milliseconds of one release, from `perf`:
+
+| | Python | Kernel | AES-GCM and SHA-256 | `memmove` and `malloc` | Sampler, packing and encoding |
+| --- | --- | --- | --- | --- | --- |
+| The releaser | 170 | 320 | 277 | 96 | 57 |
+| The leader's event loop | 239 | 211 | 168 | 146 | |
+| The leader's threads | 96 | 240 | 137 | | 358 |
+| One follower | 55 | 100 | 84 | 34 | |
+
+| Tried or considered | Result |
+| --- | --- |
+| Read the part's blocks only during the upload | Not built. A damaged part must be found before the fixed upload time, and the agent can change the file afterwards, so each block would be read and hashed a third time. That is about 110 ms, to save 75 ms and 126 MB |
+| One hash of the part | Not safe. The manifest's digest excludes an old part, and the signed digests a forged one |
+| Decrypt into one buffer, or give OpenSSL 15 records at once | 112 to 132 and 125 to 140 ms for 210 MB, against 142 |
+| The allocator's thresholds in the releaser | About 3,000 fewer faults, and no measurable time. They would also change the readers' memory |
