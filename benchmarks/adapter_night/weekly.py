@@ -12,7 +12,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.adapter_night.inputs import AdapterSite
+import numpy as np
+from safetensors.numpy import save_file
+
+from benchmarks.adapter_night.inputs import AdapterSite, build_shapes
 from benchmarks.adapter_night.links import use_host
 from benchmarks.adapter_night.machine import Machine
 from benchmarks.scripted_adapters import build_adapter_plan_toml
@@ -30,9 +33,15 @@ def _run_command(*arguments: object) -> dict[str, object]:
 
 
 def initialize_model(directory: Path, site: AdapterSite) -> None:
-    (plan_file := directory / "plan.toml").write_bytes(build_adapter_plan_toml(site.rank, site.model))
-    config_file = directory / "vendor" / "operator.toml"
-    _run_command("model", "init", "--plan", plan_file, "--dtype", "bfloat16", "--config", config_file)
+    """The weights are random, because a night of mostly noise adds no step, and zeros could be compressed."""
+    plan_file, model_file = directory / "plan.toml", directory / "base.safetensors"
+    plan_file.write_bytes(build_adapter_plan_toml(site.rank, site.model))
+    generator, shapes = np.random.default_rng(site.seed), build_shapes(site.rank, site.model)
+    save_file(
+        {name: generator.standard_normal(shape, np.float32) for name, shape in shapes.items()}, model_file
+    )
+    options = ("--plan", plan_file, "--model", model_file, "--dtype", "bfloat16", "--label", "base")
+    _run_command("model", "init", *options, "--config", directory / "vendor" / "operator.toml")
 
 
 def measure_merge(machine: Machine, label: str) -> dict[str, object]:

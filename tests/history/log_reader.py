@@ -9,6 +9,8 @@ import ssl
 import time
 import tomllib
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -127,10 +129,8 @@ class _LogReader:
         files = {}
         for index, (entry, _) in enumerate(leaves):
             if (file := msgspec.json.decode(entry).get("file")) and (generation, index) not in lost:
-                requests = (
-                    {"generation": generation, "index": index, "start": start, "end": start + 1}
-                    for start in range(-(-file["size_bytes"] // CHUNK_SIZE_BYTES))
-                )
+                position = {"generation": generation, "index": index}
+                requests = (position | each for each in _list_ranges(file["size_bytes"]))
                 files[index] = encode_body(
                     b"".join(self._call_gate("/v1/release-chunks", each)["data"] for each in requests)
                 )
@@ -167,12 +167,10 @@ class _LogReader:
         mirror = parse_statement(roster.enrolment, "enrolment", Enrolment, None).mirror
         assert mirror is not None
         request = {"roster_notes": roster_notes, "generation": generation, "index": index, "file_index": 0}
-        chunk_count = -(-size_bytes // CHUNK_SIZE_BYTES)
-        ranges = ({"start": start, "end": min(start + 4, chunk_count)} for start in range(0, chunk_count, 4))
-        return b"".join(
-            self._call_group(mirror.urls, "/v1/mirror-chunks", request | each, mirror.shard)["data"]
-            for each in ranges
-        )
+        read_range = partial(self._call_group, mirror.urls, "/v1/mirror-chunks", audience=mirror.shard)
+        with ThreadPoolExecutor(8) as executor:
+            replies = executor.map(read_range, (request | each for each in _list_ranges(size_bytes)))
+        return b"".join(reply["data"] for reply in replies)
 
     def read_other_checkpoints(self, roster_notes: list[str]) -> dict[str, bytes]:
         """Return the checkpoint of each replica and witness that answers, by URL."""
@@ -261,6 +259,11 @@ class _LogReader:
             "egressgate-nonce": nonce,
             "egressgate-signature": f"v1 {signature}",
         }
+
+
+def _list_ranges(size_bytes: int) -> list[dict[str, int]]:
+    chunk_count = -(-size_bytes // CHUNK_SIZE_BYTES)
+    return [{"start": start, "end": min(start + 4, chunk_count)} for start in range(0, chunk_count, 4)]
 
 
 def _send_request(
