@@ -26,14 +26,15 @@ class SilenceDetector:
         start_time, reason = loop.time(), f"has not answered within {STORE_TIMEOUT_SECONDS:g} s"
         timer: asyncio.TimerHandle
 
-        def check_silence() -> None:
+        # A closure that named itself would be a cycle, which keeps this task's reply until a collection.
+        def check_silence(callback: Callable[..., None]) -> None:
             nonlocal reason, timer
-            timer = loop.call_later(STORE_PROBE_SECONDS, check_silence)
+            timer = loop.call_later(STORE_PROBE_SECONDS, callback, callback)
             if self._is_store_silent(loop.time()) and not timeout.expired():
                 reason = f"answers no {self._kind}"
                 timeout.reschedule(0)
 
-        timer = loop.call_later(STORE_PROBE_SECONDS, check_silence)
+        timer = loop.call_later(STORE_PROBE_SECONDS, check_silence, check_silence)
         try:
             async with asyncio.timeout(STORE_TIMEOUT_SECONDS) as timeout:
                 result = await send_request()
