@@ -54,7 +54,7 @@ A worker reads no further upload while 16 MiB await their replies, which suits a
 | 8 | 1,254, 1,240 | 201, 202 | 78%, 77% | 485, 536 |
 
 **The ratios of 3.1 and 2.9 miss the target of 3.2, and no run but two short ones reached 250 MB for each CPU second.** With eight nodes the host withheld a fifth of the machine, and the workers idled as long.
-Whether that or the limit of 16 MiB was the cause is open; separate machines would tell.
+Whether that or the limit of 16 MiB was the cause is open; separate machines would tell. [chunk-signature](chunk-signature.md) has later runs, with one hash.
 
 On a busy machine, doubling two nodes took the rate from 474 to 812 MB/s. It had 90% of that 7 s after the start of `add-ingest`, with the nodes' start and the balancer's reload (one run).
 
