@@ -59,3 +59,54 @@ The slowdown was 1.33 at the median and **2.02 at p99**, without the links of 4 
 
 From the second to the fifth second, the uplinks still fell to 2.5 Gbit/s, while the store received 14. An upload starts with ranges of 256 KiB, and their latency made every following range of 2.5 to 5 MiB seem overdue.
 The hedge's delay now scales with the size of the put.
+
+## Round 3: twelve puts, hedged by size
+
+New machines, with 24 for the store. The releaser also kept its totals packed, which halved the reading; [later cuts](site-cost.md) in the site's CPU time are not in these figures. The changes were not timed apart.
+**The capacity is 10 Gbit/s:** plain TCP carried that into the ingest machines in the same run. The store's disks sync far more, into their hosts' caches.
+
+| Night | Median, s | Slowdown: median; p99; worst | Copies offered: the fleet's; the most of a site |
+| --- | --- | --- | --- |
+| `releaser serve`, two nights | 13.9, 13.0 | 1.10, 1.02; **1.71, 1.51**; 1.90, 1.78 | 1.12, 1.12; 1.37, 1.35 |
+| The same with the faults | 18.5 | 1.30; **2.50**; 2.83 | 1.15; 1.47 |
+| API | 20.1 | 1.63; **2.37**, or 2.11 on shared cores; 2.46 | 1.11; 1.35 |
+| Plain TCP with BBR | 11.8 | 0.97; 1.57; 1.93 | |
+
+Copies include headers, and packets that a link dropped. The faults killed 34 leaders and reset 34 sites in mid-upload, silenced an ingest machine and a store machine, and ran another ingest machine for a quarter of the time.
+A second night with faults missed its start, because the previous night's checks took 75 s.
+
+| Half, 90% and all had finished, s | `serve`, the second night | Share until 90% | API | Share |
+| --- | --- | --- | --- | --- |
+| Reading | Before the send time | | 1.6, 2.1, 3.0 | 1.8% |
+| Totals to the gate, noise and replication | Before the send time | | 7.6, 9.3, 10.8 | 6.2% |
+| Cosigning | 0.27, 0.45, 0.64 | 0.3% | 7.9, 9.6, 11.2 | 0.2% |
+| Entries | 0.80, 1.29, 1.51 | 0.6% | 8.2, 9.9, 11.7 | 0.3% |
+| Chunks | 13.0, 87.6, 93.4 | 29.5% | 20.1, 94.6, 100.2 | 26.8% |
+| Finished, and idle | | 69.6% | | 64.5% |
+
+| That `serve` night, seconds | Sites send, Gbit/s | CPU busy: sites; shard; ingest; store | The store receives, Gbit/s | Its disks are busy |
+| --- | --- | --- | --- | --- |
+| 0 to 2 | 6.0 | 27%; 26%; 46%; 22% | 7.1 | 21% |
+| 2 to 6 | 10.0 | 28%; 15%; 59%; 39% | 20.4 | 29% |
+| 6 to 10 | 6.9 | 19%; 9%; 45%; 29% | 16.3 | 18% |
+
+The vendor's link is now full, and the store receives 2.15 bytes for each that arrives, so hedges are rare. The last sites are the links of 4 Mbit/s, within 5% of their limit.
+
+### What stands in the way
+
+- **`serve`, against 1.5.** Plain TCP has the same p99. The most slowed sites have 150 or 250 ms, and lose the shared link to nearer ones. One site machine's host took over half of its time.
+- **Faults, against 2.** The store received four bytes for each that arrived: besides the silent machine, a host took 70% of another's time, and each put of those sets waits 0.5 s or more for its hedge. The uplinks stayed near 7.5 Gbit/s.
+  A worker cannot avoid a slow set, because MinIO hashes the key. Without the dropped packets, a site's copies were not measured.
+- **The API, against 1.5.** The site machines are 97% busy for 7 s, and send nothing. A site uses 4.8 CPU seconds (releaser 1.4, leader 2.3, followers 1.1), ten times its primitives, and 17 share eight cores.
+  In the first round's profile, clearing new pages was 27% of all samples, Python 15%, OpenSSL 13% and the sampler 4%.
+
+## The weekly job
+
+One night's merge on a shard's machine took 37 and 48 s, for 16 GB at 3.5 and 2.7 Gbit/s, which is about what such a machine receives. It reads the night 1.13 times, so it takes less than two readings. Its cores were half idle.
+These nights are mostly noise, so the merge adds no step, and the benchmark starts from random weights.
+
+The merge also took each ingest worker to 900 MiB. A timer's closure named itself, and that cycle kept every reply of the store until a garbage collection. With the fix, 480 MiB of reads leave 20 MiB.
+
+**All sites ran `model pull` for 84 MB at once, with a p99 slowdown of 3.2.** The links of 100 Mbit/s or more took 28 to 56 s against 17, and those of 4 Mbit/s 187 to 216 s against 176.
+So about 25 s do not depend on the link, and they were not traced. One site's pull failed with `no chunk was transferred within 10 s`, which lost the figures of its machine's 17 sites.
+From the 30th second, a second vendor started on the same machines and enrolled 3,400 sites, which may explain that failure, but not the first 28 s.
