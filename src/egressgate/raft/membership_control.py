@@ -19,10 +19,14 @@ FindReachable = Callable[[frozenset[int], frozenset[int]], Awaitable[frozenset[i
 
 class MembershipControl:
     def __init__(self, changes: ChangeSignal, timing: RaftTiming, peers: PeerNetwork) -> None:
-        self.driver: RaftDriver | None = None  # Set once the storage is open.
+        self.driver: RaftDriver | None = None  # Set while the storage is open.
         self._changes = changes
         self._timing = timing
         self._peers = peers
+
+    def detach_driver(self) -> None:
+        """Call this before the storage closes, because a request's handler can outlast it."""
+        self.driver = None
 
     def get_membership(self) -> Membership:
         """Return the membership of this member's log, or raise `UnavailableError`."""
@@ -118,7 +122,7 @@ class MembershipControl:
 
     def _require_driver(self) -> RaftDriver:
         if self.driver is None:
-            raise UnavailableError("this member has not opened its storage yet")
+            raise UnavailableError("this member's storage is not open")
         return self.driver
 
     def _require_leadership(self) -> Leadership:

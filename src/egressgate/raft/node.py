@@ -86,6 +86,7 @@ class RaftNode:
                 self._calls,
                 self._files,
             )
+            cleanup.callback(self.membership_control.detach_driver)
             detectors = (
                 self._detector.detect_hung_leader_forever,
                 self._detector.detect_slow_sync_forever,

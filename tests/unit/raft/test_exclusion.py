@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from egressgate.api.exclusion import ExclusionRequest
-from egressgate.errors import ActionNeededError, ConflictError, UpgradeNeededError
+from egressgate.errors import ActionNeededError, ConflictError, UnavailableError, UpgradeNeededError
 from egressgate.raft.membership import MAX_ENTRY_DISTANCE, Membership, decode_membership
 from egressgate.raft.timing import RaftTiming
 from tests.simulation.raft.group import RaftGroup
@@ -68,6 +68,16 @@ async def test_survivors_reboot_in_turn_and_together_and_readmit_the_dead(member
     await group.start_members()
     await wait_for_exclusion(group)
     await group.wait_for_convergence()
+
+
+async def test_stopped_member_reads_no_membership_from_its_closed_files() -> None:
+    group = await create_group()
+    node = group.nodes[0]
+    group.hosts[0].kill_process()
+    await group.commit_records(b"second")
+    with pytest.raises(UnavailableError, match="storage is not open"):
+        node.membership_control.get_membership()
+    assert node.excluder.build_report().awaited_ids == ()
 
 
 async def test_member_is_not_excluded_before_the_timeout_or_while_it_is_idle() -> None:
