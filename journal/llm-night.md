@@ -62,7 +62,7 @@ The hedge's delay now scales with the size of the put.
 
 ## Round 3: twelve puts, hedged by size
 
-New machines, with 24 for the store. The releaser also kept its totals packed, which halved the reading; [later cuts](site-cost.md) in the site's CPU time are not in these figures. The changes were not timed apart.
+New machines, with 24 for the store. The releaser also kept its totals packed, which halved the reading; [later cuts](release-pipeline.md) in the site's CPU time are not in these figures. The changes were not timed apart.
 **The capacity is 10 Gbit/s:** plain TCP carried that into the ingest machines in the same run. The store's disks sync far more, into their hosts' caches.
 
 | Night | Median, s | Slowdown: median; p99; worst | Copies offered: the fleet's; the most of a site |

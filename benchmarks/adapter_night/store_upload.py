@@ -17,7 +17,7 @@ from tests.support.object_store import ENVIRONMENT
 
 
 def open_bucket(timeout_seconds: float) -> S3Store:
-    """The client repeats no request, so that a benchmark sees each failure."""
+    """The client repeats no request. It divides `connect_timeout` among the addresses of the store."""
     return S3Store(
         BUCKET_NAME,
         endpoint=f"http://{STORE_HOST}:{STORE_PORT}",
@@ -25,7 +25,11 @@ def open_bucket(timeout_seconds: float) -> S3Store:
         secret_access_key=ENVIRONMENT["AWS_SECRET_ACCESS_KEY"],
         region=ENVIRONMENT["AWS_DEFAULT_REGION"],
         unsigned_payload=True,
-        client_options={"allow_http": True, "timeout": datetime.timedelta(seconds=timeout_seconds)},
+        client_options={
+            "allow_http": True,
+            "connect_timeout": "60s",
+            "timeout": datetime.timedelta(seconds=timeout_seconds),
+        },
         retry_config={"max_retries": 0},
     )
 
