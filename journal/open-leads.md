@@ -28,13 +28,17 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | --- | --- |
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. Three more runs had none: the longest wait was 2.9 s with one driver and proxy process for all sites, and 1.2 and 1.6 s with one for each. So that process is the probable cause |
 | Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Beside other traffic, two of seven uploads took three times the median. After a route's round trip has grown, an open connection is [up to four times as slow](upload-pacing.md#an-independent-test) as plain TCP. BBR's outdated least round trip probably explains both. No night has confirmed [the spread of the gates over the replicas](bugs/fleet_converges_on_fastest_host.md). One merge took 20 s while a shard replica refused its peers' connections |
-| Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. An object store needs a worker to delete what was refused, and repeated removal |
-| Gate | OpenDP's variable time is now part of the latency that the vendor sees |
-| Releaser | It unpacks a summed part into 336 MB of new pages, and packs it again for the upload. With 17 sites on a machine, first-touch page faults were 28% of all samples. Keeping the totals packed would save most of the releaser's share |
+| Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. |
+| Gate | OpenDP's variable time is now part of the latency that the vendor sees. A follower that became leader after six abandoned wide uploads peaked at 313 MiB, and at 434 MiB with five concurrent days. With `send_time = 00:00:00` at a period's start, a release was charged to the period before |
+| Payload store | A hedge that loses stays in the store, uncharged: almost six more copies at 5 s of latency. A search may adopt an object that its worker then deletes as refused. A mistyped option of `payload_uri` is reported only at its first use. A slow store can time out a merge without being named. Google's writes ran only against the mock of S3 |
+| Ingest nodes | No simulator runs them. nginx resolves their names only at a start or a reload. The Kubernetes files have not run on Kubernetes |
+| Exclusion | If an excluded member returns with an empty disk as another dies, a shard accepts `node exclude`, while a gate and the model log refuse it. A rebooted gate replica still copies delivered files before it counts |
+| Fleet status | `--since-merge` takes 29 s for 200 windows of 340 sites. It omits the window before the merge's day, which may have arrived after the merge |
+| Upgrade check | `mixed-faults` failed once, because an idle probe found each paused replica before a delivery did, so that no delivery was hedged |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
 | Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
-| Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). Narrow payload files are read from the replicas, and not through ingest nodes |
+| Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). `model recover` took 41 s for 1.2 GB, so a full-size model may exceed its default timeout. Narrow payload files are read from the replicas, and not through ingest nodes |
 | LLM night | When all sites pull at once, [about 25 s](llm-night.md#the-weekly-job) do not depend on the link, and one pull of 340 failed after 10 s without a chunk. The default timeout of `release`, 60 s, is shorter than an upload over 4 Mbit/s |
 | Old programs | `/v1/mirrored-logs` has no caller but tests |
 | Revocations | `roster revoke-certificate` takes 1 s longer than in 0.5.0. That is its wait for the lifetime of a replica's last roster check, without which a cut-off replica could still admit the certificate |
