@@ -204,7 +204,7 @@ def test_removed_node_is_refused_by_replicas_that_have_not_been_given_any_file(
 
     wait_until(lambda: call_replica(removed, "shard-0-0") == "answered")
     cluster.signal_node("shard-0-2", signal.SIGTERM)
-    result = cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0")
+    result = cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0", expected_exit_code=75)
     assert list(result["unconfirmed_replicas"]) == ["shard-0-2"]
     pull = SignedRead({}, b"", None)
     assert "removed" in describe_call(removed, cluster.get_node("model-log-0").url, AUTHORIZE_PULL, pull)
@@ -219,6 +219,7 @@ def test_removed_node_is_refused_by_replicas_that_have_not_been_given_any_file(
     for name in cluster.list_members("shard-0"):
         assert call_replica(removed, name) == "AuthorizationError: the vendor has removed ingest-0"
         wait_until(lambda name=name: call_replica(kept, name) == "answered")
+    assert not cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0")["unconfirmed_replicas"]
 
 
 def test_only_an_unrevoked_operator_reads_through_an_ingest_node(cluster: MachineCluster) -> None:
@@ -271,7 +272,8 @@ def test_local_cluster_starts_renews_and_removes_ingest_nodes(
     assert payload_uri in (vendor / "shard-1-0/node.toml").read_text()
 
     pid = cluster.get_node("ingest-0").pid
-    cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0")
+    # The new shard has not started.
+    cluster.run_as("operator", "vendor", "remove-ingest", "ingest-0", expected_exit_code=75)
     cluster.run_as("operator", "vendor", "remove-ingest", "ingest-7", expected_exit_code=2)
     assert list(cluster.run_as("operator", "vendor", "add-ingest", second)["nodes"]) == ["ingest-1"]
     assert [node.name for node in RunningCluster(directory).nodes if node.role == "ingest"] == ["ingest-1"]

@@ -17,6 +17,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.node_options import parse_addresses
 from egressgate.cluster.provisioning import update_topology
+from egressgate.errors import UnavailableError
 from egressgate.provision.balancer import BALANCER_NAME, RELOAD_STEP
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import load_vendor_record
@@ -63,11 +64,14 @@ def remove_ingest_node(
     """Remove an ingest node's routes and directory, and revoke its certificate. It may be dead or running."""
     result = ingest_nodes.remove_ingest_node(config, name, timeout_seconds)
     update_topology(config.parent, load_vendor_record(config.parent).layout)
-    for replica, cause in result.unconfirmed_replicas.items():
-        print_progress(f"warning: {replica} admits {name} until it has its new tls/revocations.json: {cause}")
     text = (
         f"Removed {name}. Stop it, and remove its machine from the public URL's addresses.\n"
         f"{RELOAD_STEP}\n"
         "Copy tls/revocations.json of each shard and model log replica, so that no restore undoes this."
     )
     print_result(result, text, is_json)
+    if causes := [f"{replica}: {cause}" for replica, cause in result.unconfirmed_replicas.items()]:
+        raise UnavailableError(
+            f"these replicas admit {name} until this command is repeated, or they have their new "
+            f"tls/revocations.json: {'; '.join(causes)}"
+        )
