@@ -71,9 +71,12 @@ New machines, with 24 for the store. The releaser also kept its totals packed, w
 | The same with the faults | 18.5 | 1.30; **2.50**; 2.83 | 1.15; 1.47 |
 | API | 20.1 | 1.63; **2.37**, or 2.11 on shared cores; 2.46 | 1.11; 1.35 |
 | Plain TCP with BBR | 11.8 | 0.97; 1.57; 1.93 | |
+| Multipart uploads straight to the store, without TLS; 136 sites | 10.6 | 0.97; 1.50; 1.54 | |
+| Flower 1.42 with TLS, int8 and a quarter of the size, into one ingest machine | 16.5 | 3.03; 5.00; 5.08, against that size's limits | |
 
 Copies include headers, and packets that a link dropped. The faults killed 34 leaders and reset 34 sites in mid-upload, silenced an ingest machine and a store machine, and ran another ingest machine for a quarter of the time.
-A second night with faults missed its start, because the previous night's checks took 75 s.
+A second night with faults missed its start, because the previous night's checks took 75 s. The history checker found no violation in the four nights.
+The direct uploads repeat no request, so 24 failed, mostly with 503, and their twelve machines have no figures. Flower holds every upload in its one server's memory, and no larger size was tried.
 
 | Half, 90% and all had finished, s | `serve`, the second night | Share until 90% | API | Share |
 | --- | --- | --- | --- | --- |
@@ -99,6 +102,12 @@ The vendor's link is now full, and the store receives 2.15 bytes for each that a
   A worker cannot avoid a slow set, because MinIO hashes the key. Without the dropped packets, a site's copies were not measured.
 - **The API, against 1.5.** The site machines are 97% busy for 7 s, and send nothing. A site uses 4.8 CPU seconds (releaser 1.4, leader 2.3, followers 1.1), ten times its primitives, and 17 share eight cores.
   In the first round's profile, clearing new pages was 27% of all samples, Python 15%, OpenSSL 13% and the sampler 4%.
+
+## 3,400 scripted sites
+
+`vendor_load night --rank 8` ran 170 sites on each site machine, over unshaped links, against four shards and four witness groups on the same three machines, with the same ingest machines and store.
+Every receipt was verified. The last site ended after **9.5 and 8.1 s,** against 3.1 s at 10 Gbit/s, so the target of twice that is missed. Four processes of each shard machine, by their size the state processes, used 66 to 88% of a core each, and a machine had 15% idle time.
+More shards on more machines were not tried.
 
 ## The weekly job
 
