@@ -178,16 +178,21 @@ def test_audit_and_its_bundle_are_incomplete_while_the_model_log_is_down(cluster
         )
 
 
-def test_timeout_interrupts_an_audit_whose_requests_each_finish_in_time(audited, monkeypatch, capsys):
+def test_timeout_interrupts_an_audit_whose_requests_each_finish_in_time(
+    audited, monkeypatch, capsys, tmp_path
+):
     async def read_forever(*_, **__):
         await asyncio.Event().wait()
 
     monkeypatch.setattr(JournalReader, "reconcile_journals", read_forever)
-    monkeypatch.setattr(ModelReader, "cross_check", read_forever)
+    # Both `cross_check` and a pull call it. The pull's concurrent download is not blocked.
+    monkeypatch.setattr(ModelReader, "check_witnesses", read_forever)
+    pull_command = ["model", "pull", "--output", str(tmp_path / "model.safetensors")]
     config = ["--config", str(audited[0].get_config("auditor")), "--timeout", "1", "--json"]
-    for command in (["audit"], ["budget"], ["audit", "show", "3"], ["model", "pull", "--output", "unused"]):
+    for command in (["audit"], ["budget"], ["audit", "show", "3"], pull_command):
         assert run_command(command + config) == 75
         assert json.loads(capsys.readouterr().out)["ok"] is False
+    assert not list(tmp_path.iterdir())
 
 
 def test_paused_witness_and_replica_leave_time_to_finish_within_the_timeout(cluster):
