@@ -35,6 +35,7 @@ from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.privacy.encodings import Encoding
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.sending.totals_sender import MAX_UNCHUNKED_BYTES
 
 GROUPS = {
     "gate": "site-0000-gate",
@@ -44,6 +45,7 @@ GROUPS = {
 PROXY_TIMEOUT_SECONDS = 15
 RESET_COUNTS = {"never": 0, "once": 1, "every": 100}
 _PACKET_HEADER_BYTES = 52
+_PACKED_TOTAL_BYTES = 6  # The totals of `release_totals` have 41 bits.
 
 
 class KernelLink:
@@ -126,6 +128,12 @@ async def release_totals(cluster: Cluster, size_bytes: int, age_days: int) -> No
         raise ValueError(f"the release is {release.status}: {release.reason}")
 
 
+def compute_transfer_bytes(link: str, size_bytes: int) -> int:
+    """Return the size on `link` of one copy of `size_bytes`. The releaser packs totals that need chunks."""
+    is_packed = link == "gate" and size_bytes > MAX_UNCHUNKED_BYTES
+    return size_bytes // VALUE_SIZE_BYTES * _PACKED_TOTAL_BYTES if is_packed else size_bytes
+
+
 def merge_releases(cluster: Cluster) -> None:
     _run_model_command("merge", "--label", "first", "--config", cluster.directory / "vendor/operator.toml")
 
@@ -183,6 +191,7 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
         uvloop.run(release_totals(cluster, size_bytes, 0))
         merge_releases(cluster)
         size_bytes = pull_model(cluster)
+    transfer_bytes = compute_transfer_bytes(arguments.link, size_bytes)
     cases = itertools.product(arguments.mbit, arguments.reset, range(arguments.repeats))
     for age_days, (mbit, reset, _) in enumerate(cases):
         time.sleep(3)  # Earlier requests end, and TCP starts slowly again, as in each night.
@@ -190,7 +199,7 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
             link.set_rate(mbit)
         proxy.bytes_per_second = math.inf if link else mbit * 125_000
         proxy.forwarded_bytes = proxy.timeout_count = 0
-        proxy.reset_offsets = list_reset_offsets(size_bytes, RESET_COUNTS[reset])
+        proxy.reset_offsets = list_reset_offsets(transfer_bytes, RESET_COUNTS[reset])
         start_time = time.perf_counter()
         if is_upload:
             uvloop.run(release_totals(cluster, size_bytes, age_days))
@@ -202,8 +211,8 @@ def measure_link(arguments: argparse.Namespace, directory: Path, stack: contextl
             "mbit": mbit,
             "reset": reset,
             "seconds": round(seconds, 2),
-            "link_seconds": round(size_bytes / (mbit * 125_000), 2),
-            "copies": round((link.count_bytes() if link else proxy.forwarded_bytes) / size_bytes, 3),
+            "link_seconds": round(transfer_bytes / (mbit * 125_000), 2),
+            "copies": round((link.count_bytes() if link else proxy.forwarded_bytes) / transfer_bytes, 3),
             "proxy_timeouts": proxy.timeout_count,
         }
         print(json.dumps(result), flush=True)

@@ -123,7 +123,8 @@ def test_release_and_pull_of_4_mib_pass_the_default_body_limit_and_a_reset(tmp_p
             stack.enter_context(insert_proxies(cluster, chunk_transfer.GROUPS[link], proxy, str(NGINX)))
         stack.callback(cluster.stop_nodes)
         cluster.restart_nodes()
-        with reset_transfer(proxies["gate"], size_bytes), reset_transfer(proxies["shard"], size_bytes):
+        packed_bytes = chunk_transfer.compute_transfer_bytes("gate", size_bytes)
+        with reset_transfer(proxies["gate"], packed_bytes), reset_transfer(proxies["shard"], size_bytes):
             asyncio.run(chunk_transfer.release_totals(cluster, size_bytes, 1))
         chunk_transfer.merge_releases(cluster)
         # nginx presents the releaser's certificate, so the auditor reaches the gate directly.
