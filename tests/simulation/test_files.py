@@ -16,6 +16,12 @@ from tests.simulation.admin.steps import parse_steps
 from tests.simulation.outcome import ViolationError
 from tests.simulation.system.file_mutations import CHECK_BY_MUTATION, MUTATIONS
 from tests.simulation.system.file_schedule import FileSchedule, run_file_seed
+from tests.simulation.system.scripted_file_schedules import (
+    ChangedTotalsSchedule,
+    DelayedCommitSchedule,
+    DelayedCopySchedule,
+    DestroyedFileSchedule,
+)
 from tests.simulation.test_system import JOB_COUNT, SEEDS_PER_TEST, run_simulator_command
 
 RESTORE_SEED_COUNT = 12
@@ -96,11 +102,16 @@ class LostFileSchedule(FileSchedule):
 SCHEDULE_TYPES = {
     "merge-skips-later-withdrawal": WithdrawalSchedule,
     "merge-hides-unread-entries": LostFileSchedule,
+    "entries-wait-for-files": DestroyedFileSchedule,
+    "receipt-for-one-copy": DelayedCopySchedule,
+    "uncommitted-file-deleted": DelayedCommitSchedule,
+    "prepared-totals-of-another-reading": ChangedTotalsSchedule,
 }
 
 
-def test_merge_reports_a_site_whose_receipted_file_the_shard_has_lost():
-    run_file_seed(0, LostFileSchedule)
+@pytest.mark.parametrize("name", SCHEDULE_TYPES)
+def test_scripted_schedule_passes_without_its_mutation(name):
+    run_file_seed(0, SCHEDULE_TYPES[name])
 
 
 @pytest.mark.parametrize("name", MUTATIONS)
