@@ -7,7 +7,12 @@ import pytest
 from egressgate.api.shard import READ_MIRROR_HEAD
 from egressgate.errors import UnavailableError
 from egressgate.signedlog.outbound import Outbound
-from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import (
+    LONG_OUTAGE_BACKOFF_SECONDS,
+    LONG_OUTAGE_FAILURE_COUNT,
+    MAX_BACKOFF_SECONDS,
+    MIN_OVERDUE_SECONDS,
+)
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
@@ -72,6 +77,22 @@ def test_waiting_release_finishes_soon_after_both_replicas_return(
         site.shards[down_id - 1].start_process()
         await asyncio.sleep(1)
         assert await measure_wait_after_return(site, release, down_id) < usual_seconds + MAX_ADDED_SECONDS
+
+    run_simulation(run_scenario())
+
+
+def test_failed_rechecks_do_not_lengthen_the_backoff_of_a_later_release() -> None:
+    async def run_scenario() -> None:
+        await (site := SimulatedSite()).start_hosts()
+        await measure_release_seconds(site, 1)
+        for host in site.shards:
+            host.kill_process()
+        await asyncio.sleep(LONG_OUTAGE_FAILURE_COUNT * LONG_OUTAGE_BACKOFF_SECONDS)
+        release = asyncio.create_task(measure_release_seconds(site, 0))
+        await asyncio.sleep(1)
+        for host in site.shards[1:]:
+            host.start_process()
+        assert await measure_wait_after_return(site, release, 0) < 2 * MAX_BACKOFF_SECONDS
 
     run_simulation(run_scenario())
 

@@ -98,6 +98,8 @@ class Deliverer:
             self._mirror_sizes.clear()
         self._observed_generations.clear()
         pause_seconds, self._quota_pause_seconds = 2 * self._quota_pause_seconds or MIN_PAUSE_SECONDS, 0.0
+        if self._has_new_backlog():  # Failed rechecks must not give a release the backoff of a long outage.
+            self._backoff.reset_failure_count()
         self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
         try:
             await self._complete_mirrors()

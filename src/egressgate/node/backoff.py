@@ -26,6 +26,10 @@ class Backoff:
     def reset_delay(self) -> None:
         self._failure_count, self.delay_reason = 0, None
 
+    def reset_failure_count(self) -> None:
+        """Start again from the shortest delay. `delay_reason` stays."""
+        self._failure_count = 0
+
     async def wait_after_failure(self) -> None:
         self._failure_count += 1
         await self._sleep(draw_backoff_seconds(self._failure_count, self._random))
