@@ -37,6 +37,7 @@ SCRIPTED_MUTATIONS = {
     "shard-authorises-by-stale-roster": scripts.run_revoked_key_at_lagging_member,
     "shard-drops-branch-without-majority": scripts.run_receipted_branch_beside_minority_branch,
     "shard-unverified-peer-counts": scripts.run_read_beside_unverified_member,
+    "shard-damage-keeps-verification": scripts.run_damaged_record_beside_lagging_member,
     "shard-unverified-replica-drops-branch": scripts.run_second_branch_beside_unverified_member,
 }
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from egressgate.api.shard import READ_MIRROR_HEAD
 from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.shard.log_rewrite import ENTRY_FILE_NAME
 from egressgate.shard.peer_messages import (
     MEMBER_STATE_REQUEST,
     ChangesRequest,
@@ -205,3 +206,21 @@ async def run_second_branch_beside_unverified_member() -> None:
             head = await shard.read_head(member_id, branch)
             require(branch.has_checkpoint(head.size, head.checkpoint), "P3-fork", "a second branch was read")
     require(shard.get_stored_size(0, branch) == branch.sizes[-1], "P3-lost", "the first branch was dropped")
+
+
+async def run_damaged_record_beside_lagging_member() -> None:
+    """Member 0 skips a damaged record while member 1, the other holder of that record, is down."""
+    shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+    await shard.start_hosts()
+    await asyncio.sleep(2)
+    shard.hosts[2].kill_process()
+    receipted_size = (await shard.deliver_range(0, branch, 0, branch.sizes[0])).size
+    shard.hosts[1].kill_process()
+    shard.hosts[0].drive.files[ENTRY_FILE_NAME].content[100] ^= 1
+    await asyncio.sleep(30)
+    require(shard.get_replica(0).store.totals.damaged_indexes, "schedule", "no scrub found the damage")
+    shard.hosts[2].start_process()
+    await asyncio.sleep(30)
+    with contextlib.suppress(UnavailableError):
+        size = (await shard.read_head(0, branch)).size
+        require(size >= receipted_size, "P3-rollback", f"size {size} was read after a larger receipt")
