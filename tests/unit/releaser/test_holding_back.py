@@ -893,6 +893,7 @@ def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Pa
 
 
 @pytest.mark.parametrize("is_arrow", [False, True])
+@mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)  # A busy machine causes hedges.
 def test_search_for_repetitions_requests_each_small_part_once(tmp_path: Path, is_arrow: bool) -> None:
     writer, part_count = OutcomeWriter(tmp_path / "bucket", WINDOW), 20
     for index in range(part_count):
