@@ -9,9 +9,10 @@ import pyarrow as pa
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.releaser import client, seal_outcomes
+from egressgate.releaser import seal_outcomes
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.sending import submission
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import write_table
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
@@ -128,7 +129,7 @@ def test_scheduler_sends_the_base_version_of_an_inner_marker(tmp_path: Path) -> 
     host_writer.mark_complete(base_version=3)
     host_writer.directory.rename(day_writer.directory / "host")
     day_writer.mark_complete()
-    with mock.patch.object(client, "_build_request", wraps=client._build_request) as build_request:
+    with mock.patch.object(submission, "build_request", wraps=submission.build_request) as build_request:
         check_released_ages(tmp_path, [1])
     assert build_request.call_args.args[3] == 3
 
@@ -144,7 +145,7 @@ def test_scheduler_sends_a_day_whose_markers_state_different_base_versions(
         host_writer.mark_complete(base_version=version)
         host_writer.directory.rename(day_writer.directory / f"host-{version}")
     day_writer.mark_complete(base_version=day_version)
-    with mock.patch.object(client, "_build_request", wraps=client._build_request) as build_request:
+    with mock.patch.object(submission, "build_request", wraps=submission.build_request) as build_request:
         check_released_ages(tmp_path, [1])
     assert build_request.call_args.args[3] == day_version
     assert ("different base versions" in caplog.text) == (day_version is None)
