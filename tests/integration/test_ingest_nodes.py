@@ -147,8 +147,9 @@ def test_every_payload_passes_an_ingest_node_until_the_last_one_is_dead(
     machines: MachineCluster, public_url: str, balancer_type: type[Balancer], tmp_path: Path
 ) -> None:
     cluster, nodes, replicas = machines, ["ingest-0", "ingest-1"], machines.list_members("shard-0")
-    with balancer_type(cluster, public_url):
+    with balancer_type(cluster, public_url) as balancer:
         cluster.restart_nodes()
+        balancer.wait_for_ingest_nodes()
         with (
             expect_growth(cluster, nodes, "ingest_uploaded_bytes_total", PAYLOAD_SIZE_BYTES),
             expect_growth(cluster, replicas, "shard_uploaded_bytes_total", 0),
@@ -182,8 +183,9 @@ def test_every_payload_passes_an_ingest_node_until_the_last_one_is_dead(
 def test_balancer_on_an_ingest_machine_prefers_its_own_node(
     machines: MachineCluster, public_url: str, balancer_type: type[Balancer]
 ) -> None:
-    with balancer_type(machines, public_url, "ingest-1"):
+    with balancer_type(machines, public_url, "ingest-1") as balancer:
         machines.restart_nodes()
+        balancer.wait_for_ingest_nodes()
         with expect_growth(machines, ["ingest-1"], "ingest_uploaded_bytes_total", 2 * PAYLOAD_SIZE_BYTES):
             release_adapter(machines)
             release_adapter(machines)

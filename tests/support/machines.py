@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import csv
 import shutil
 import signal
 import socket
@@ -168,6 +169,9 @@ class Balancer:
     def __exit__(self, *_: object) -> None:
         self.stop_process()
 
+    def wait_for_ingest_nodes(self) -> None:
+        """Return once it routes to all of them. nginx has no health checks, so it does from its start."""
+
     def stop_process(self) -> None:
         self._process.terminate()
         self._process.wait()
@@ -184,5 +188,17 @@ class HaproxyBalancer(Balancer):
     _reload_signal = signal.SIGUSR2
 
     def _build_command(self) -> list[str | Path]:
-        directory = self._directory
-        return ["haproxy", "-W", "-f", directory / self.config_name, "-f", directory / "backends.conf"]
+        self._stats_address = f"127.0.0.1:{allocate_ports(1)[0]}"
+        (self._directory / "stats.conf").write_text(f"global\n    stats socket {self._stats_address}\n")
+        names = ("stats.conf", self.config_name, "backends.conf")
+        return ["haproxy", "-W", *(part for name in names for part in ("-f", self._directory / name))]
+
+    def wait_for_ingest_nodes(self) -> None:
+        """A node that started after the balancer is down until its next health check."""
+        wait_until(lambda: self._list_ingest_states() == {"UP"})
+
+    def _list_ingest_states(self) -> set[str]:
+        with socket.create_connection(parse_address(self._stats_address)) as connection:
+            connection.sendall(b"show stat\n")
+            with connection.makefile() as lines:
+                return {row["status"] for row in csv.DictReader(lines) if row["# pxname"] == "ingest"}
