@@ -83,7 +83,9 @@ def test_emptied_gate_charges_no_forfeited_branch_again(simulation: Simulation) 
     "release 4; restore a gate shard-0"
 )
 def test_regained_branch_is_charged_after_a_successor_without_charges(simulation: Simulation) -> None:
-    with mock.patch("egressgate.gate.successor.list_successor_charges", return_value=[]):  # As in 0.4.0.
+    with mock.patch(
+        "egressgate.gate.recovery.successor.list_successor_charges", return_value=[]
+    ):  # As in 0.4.0.
         assert actions.recover_gate(simulation).output["successor"] is not None
     charged_rho, rho_cap = compute_recovery_charge(simulation)
     require_promise(charged_rho == rho_cap, f"rho {charged_rho} was charged for a branch with a release")

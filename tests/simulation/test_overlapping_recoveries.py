@@ -1,7 +1,7 @@
 """A second recovery runs between the refill and the successor of the first."""
 
 from egressgate.api.gate import ChainRecoveryRequest
-from egressgate.gate import recovery, successor
+from egressgate.gate.recovery import refill, successor
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -18,7 +18,7 @@ def test_successor_charges_the_branch_of_a_shard_that_another_recovery_skipped(m
         async def read_after_other_recovery(log, *arguments):
             predecessors.append(await read_predecessor(log, *arguments))
             actions.stop_hosts(simulation, "shard-0")
-            await recovery.recover_from_chain(log, ChainRecoveryRequest(skips_former_shard=True))
+            await refill.recover_from_chain(log, ChainRecoveryRequest(skips_former_shard=True))
             predecessors.append(await read_predecessor(log, *arguments))
             return predecessors[-1]
 

@@ -39,7 +39,6 @@ from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError, UpgradeNeededError
-from egressgate.gate import recovery, successor
 from egressgate.gate.access import authorize_client, check_client_certificate, get_roster_view
 from egressgate.gate.branch_spend import charge_audited_branch
 from egressgate.gate.commands import (
@@ -66,7 +65,8 @@ from egressgate.gate.preparation import prepare_release
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import ReadEndpoints
-from egressgate.gate.recovery_progress import ProgressReader
+from egressgate.gate.recovery import refill, successor
+from egressgate.gate.recovery.progress import ProgressReader
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.restore_wait import describe_restore_delay
 from egressgate.gate.returned_entries import copy_returned_entries_forever
@@ -167,9 +167,9 @@ class GateService:
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, lambda *_: list_outbound_authorities(log), owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(
-            gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
+            gate.RECOVER_FROM_CHAIN, lambda message, _: refill.recover_from_chain(log, message), owner
         )
-        router.add_endpoint(COMPARE_TREE, lambda message, _: recovery.compare_tree(log, message), owner)
+        router.add_endpoint(COMPARE_TREE, lambda message, _: refill.compare_tree(log, message), owner)
         router.add_endpoint(
             READ_PENDING_RESTORE, log.restore_check.read_pending_restore, (*owner, "releaser")
         )
@@ -206,7 +206,7 @@ class GateService:
                 functools.partial(deliver_rosters_forever, self.log),
                 functools.partial(deliver_erasures_forever, self.log),
             ],
-            functools.partial(recovery.prepare_witnessing, self.log),
+            functools.partial(refill.prepare_witnessing, self.log),
             replica_tasks=self._missed_rosters.replica_tasks,
         )
 

@@ -6,8 +6,9 @@ from msgspec.structs import replace
 
 from egressgate.admin import roster_changes
 from egressgate.authorization.missed_revocations import MissedRevocations
-from egressgate.gate import late_entries, successor
-from egressgate.gate import recovery as gate_recovery
+from egressgate.gate import late_entries
+from egressgate.gate.recovery import refill as gate_recovery
+from egressgate.gate.recovery import successor
 from egressgate.ledger import site_ledger
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.forfeit import build_forfeited_period

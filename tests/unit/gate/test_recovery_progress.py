@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from egressgate.gate.recovery_progress import ProgressReader
+from egressgate.gate.recovery.progress import ProgressReader
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.test_file_delivery import count_holders, wait_for_receipt

@@ -13,7 +13,7 @@ from egressgate.gate.branch_spend import (
 from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
-from egressgate.gate.recovery import prepare_successor
+from egressgate.gate.recovery.refill import prepare_successor
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Action, Forfeit

@@ -1,0 +1,1 @@
+"""The gate's side of `gate recover`: the refill, the facts for the owner's decision, and the successor."""
