@@ -1,6 +1,8 @@
 """Asks a site's shard for its roster chain, which covers a rotation that no command has sent here."""
 
 import asyncio
+import weakref
+from dataclasses import dataclass, field
 
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import AuthorizationError
@@ -15,6 +17,15 @@ _TIMEOUT_SECONDS = 1.0
 _RETRY_SECONDS = 10.0  # After a timeout, so that an audit does not wait again for each page.
 
 
+@dataclass
+class _QuerySequence:
+    """The queries for one presented chain, which run one at a time."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    started_count: int = 0
+    last_finished_number: int = 0
+
+
 class MirroredChains:
     """Without an answer the last known chain applies: models stay readable during a shard's outage."""
 
@@ -24,6 +35,7 @@ class MirroredChains:
         self._chains: dict[str, RosterChain] = {}  # By `Enrolment.origin`, like `_retry_times`.
         self._retry_times: dict[str, float] = {}
         self._answered_origins: set[str] = set()
+        self._sequences = weakref.WeakValueDictionary[str, _QuerySequence]()  # By the chain's last link.
 
     def is_answering(self, origin: str) -> bool:
         """Return whether the last request for the site's chain got one from a shard majority."""
@@ -34,6 +46,20 @@ class MirroredChains:
 
     async def check_chain(self, presented: RosterChain) -> RosterChain | None:
         """Return the mirrored chain of an enrolled site, if known. Raise if `presented` forks from it."""
+        sequence = self._sequences.setdefault(presented.head_sha256, _QuerySequence())
+        # Callers share a query, but only one that started after them: an earlier one may miss a revocation.
+        stale_count = sequence.started_count
+        async with sequence.lock:
+            if sequence.last_finished_number <= stale_count:
+                sequence.started_count += 1
+                await self._query_mirrors(presented)
+                sequence.last_finished_number = sequence.started_count
+        chain = self._chains.get(presented.enrolment.origin)
+        if chain and chain.notes[: len(presented.notes)] != presented.notes[: len(chain.notes)]:
+            raise AuthorizationError(f"the roster chain of {chain.enrolment.site} contradicts its mirror")
+        return chain
+
+    async def _query_mirrors(self, presented: RosterChain) -> None:
         loop, origin = asyncio.get_running_loop(), presented.enrolment.origin
         if loop.time() >= self._retry_times.get(origin, 0):
             self._answered_origins.discard(origin)
@@ -42,10 +68,6 @@ class MirroredChains:
                     await self._follow_moves(presented)
             except TimeoutError:
                 self._retry_times[origin] = loop.time() + _RETRY_SECONDS
-        chain = self._chains.get(origin)
-        if chain and chain.notes[: len(presented.notes)] != presented.notes[: len(chain.notes)]:
-            raise AuthorizationError(f"the roster chain of {chain.enrolment.site} contradicts its mirror")
-        return chain
 
     async def _follow_moves(self, presented: RosterChain) -> None:
         """A former shard names the next one. A shard that a fork names may never have held the site.
