@@ -5,7 +5,12 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import Message
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_FILE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import (
+    CHUNK_SIZE_BYTES,
+    MAX_FILE_CHUNK_COUNT,
+    MAX_PULL_RANGE_CHUNK_COUNT,
+    MAX_RANGE_CHUNK_COUNT,
+)
 
 ChunkIndex = Annotated[int, msgspec.Meta(ge=0, le=MAX_FILE_CHUNK_COUNT)]
 ChunkData = Annotated[bytes, msgspec.Meta(max_length=MAX_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]
@@ -18,4 +23,5 @@ class MissingChunks(Message, frozen=True, kw_only=True):
 
 
 class Chunks(Message, frozen=True, kw_only=True):
-    data: ChunkData  # The requested chunks, concatenated.
+    # The requested chunks, concatenated.
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_PULL_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES)]

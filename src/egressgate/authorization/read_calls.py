@@ -10,11 +10,12 @@ import msgspec
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
 from egressgate.api.model_log import ModelDescription
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import MAX_CHUNK_REQUEST_BYTES
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.transport.interfaces import Response
 from egressgate.transport.rpc import Endpoint
 
 MAX_SIGNED_READ_BYTES = MAX_ROSTER_CHAIN_BYTES + 2**20
+MAX_READ_REPLY_BYTES = 2 * MAX_PULL_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES  # A JSON reply has Base64.
 
 
 class FileGrant(Protocol):
@@ -30,7 +31,7 @@ class ReplyOffer(msgspec.Struct, frozen=True, array_like=True):
 
     file_sha256: str
     body_sha256: bytes
-    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNK_REQUEST_BYTES)]
+    size_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_READ_REPLY_BYTES)]
 
 
 class SignedRead(msgspec.Struct, frozen=True, array_like=True):

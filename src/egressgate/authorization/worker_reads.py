@@ -45,13 +45,16 @@ class SignedReadHandler(Generic[Grant]):
         environment: WorkerEnvironment,
         endpoint: Endpoint[SignedRead, SignedReadDecision[Grant]],
         read_chunks: Callable[[Grant, range, Request], Awaitable[bytes]],
+        max_range_length: int = MAX_RANGE_CHUNK_COUNT,
     ) -> None:
         self.served_bytes = 0
+        self._max_range_length = max_range_length
         self._environment = environment
         self._endpoint = endpoint
         self._read_chunks = read_chunks
         # The oldest first. Each only spares a call, because the state process judges every reply.
         self._grants: dict[bytes, Grant] = {}
+        self._grant_calls: dict[bytes, asyncio.Event] = {}  # A pull's first requests arrive together.
 
     async def serve_read(self, request: Request) -> Response:
         try:
@@ -67,14 +70,16 @@ class SignedReadHandler(Generic[Grant]):
 
     async def _build_reply(self, name: bytes, chunks: range, request: Request) -> Response | None:
         # 1. The signer may read the file.
+        if (first_call := self._grant_calls.get(name)) is not None:
+            await first_call.wait()
         if (grant := self._grants.get(name)) is None:
-            if (grant := (decision := await self._ask_state(request, None)).grant) is None:
+            if (grant := (decision := await self._ask_for_grant(name, request)).grant) is None:
                 return decision.response
             self._grants[name] = grant
             if len(self._grants) > MAX_GRANT_COUNT:
                 del self._grants[next(iter(self._grants))]
         # 2. Read the chunks.
-        if not (0 < len(chunks) <= MAX_RANGE_CHUNK_COUNT and chunks.stop <= grant.file.chunk_count):
+        if not (0 < len(chunks) <= self._max_range_length and chunks.stop <= grant.file.chunk_count):
             return None
         if not (data := await self._read_chunks(grant, chunks, request)):
             return None
@@ -85,6 +90,14 @@ class SignedReadHandler(Generic[Grant]):
             return response
         self.served_bytes += len(data)
         return replace(response, body=body)
+
+    async def _ask_for_grant(self, name: bytes, request: Request) -> SignedReadDecision[Grant]:
+        has_ended = self._grant_calls.setdefault(name, asyncio.Event())
+        try:
+            return await self._ask_state(request, None)
+        finally:
+            has_ended.set()
+            self._grant_calls.pop(name, None)
 
     async def _ask_state(self, request: Request, offer: ReplyOffer | None) -> SignedReadDecision[Grant]:
         read = SignedRead(dict(request.headers), request.body, offer)

@@ -7,7 +7,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from egressgate.errors import InputError, NotFoundError
 from egressgate.ledger.payload_file import PayloadFile, count_chunks, describe_payload
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PULL_RANGE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger, ProvenRecord, UsageTree
 from egressgate.lineage.model_metadata import has_bfloat16_weights
 from egressgate.lineage.usage_file import decode_usage, locate_index, locate_page, prove_record
@@ -132,7 +132,7 @@ class VersionReader:
         return not await self._run_in_worker(lambda: has_bfloat16_weights(header))
 
     async def read_model_chunks(self, version: LoggedVersion, chunks: range) -> bytes:
-        return await self._read_chunks(await self._load_model(version), chunks)
+        return await self._read_chunks(await self._load_model(version), chunks, MAX_PULL_RANGE_CHUNK_COUNT)
 
     async def describe_version(self, version: LoggedVersion) -> bytes | PayloadFile:
         """Return the leaf's payload if it fits one range of chunks."""
@@ -144,16 +144,20 @@ class VersionReader:
     ) -> bytes:
         """Read one of the version's files, or without `file_index` the leaf's payload."""
         if file_index is None:
-            return await self._read_chunks(await self._load_payload(version), chunks)
+            return await self._read_chunks(await self._load_payload(version), chunks, MAX_RANGE_CHUNK_COUNT)
         if file_index >= len(files := list_version_files(self.read_payload(version))):
             raise NotFoundError(f"version {version.entry.version} has no file {file_index}")
         return await self._log.read_chunks(files[file_index], chunks)
 
-    async def _read_chunks(self, content: _Content, chunks: range) -> bytes:
-        if len(chunks) > MAX_RANGE_CHUNK_COUNT:
-            raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
+    async def _read_chunks(self, content: _Content, chunks: range, max_length: int) -> bytes:
+        if len(chunks) > max_length:
+            raise InputError(f"a request has at most {max_length} chunks, not {len(chunks)}")
         file, data = content
-        return data[file.locate_chunks(chunks)] if data else await self._log.read_chunks(file, chunks)
+        return (
+            data[file.locate_chunks(chunks)]
+            if data
+            else await self._log.read_chunks(file, chunks, max_length)
+        )
 
     async def _decode_version(self, version: LoggedVersion) -> StoredVersion:
         self._log.check_serving()  # A rebuild may have started during the wait for a cache's lock.

@@ -21,6 +21,7 @@ from egressgate.api.vendor import OPERATOR_ROLES, READ_SITE_CHUNKS
 from egressgate.authorization.read_calls import AUTHORIZE_PULL
 from egressgate.authorization.worker_reads import ChunkCache, SignedReadHandler
 from egressgate.errors import AuthorizationError, EgressGateError, NotFoundError, UnavailableError
+from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.shard.disk_store import DiskRangeStore
 from egressgate.shard.file_forwarding import ChunkForwarder
@@ -92,7 +93,8 @@ class _ReplicaClient:
                 fan_out="leader",
                 first_index=self._member_id % len(urls),
                 operation=request.path,
-                has_chunks=is_chunk_path(request.path),
+                # When a fleet pulls, early hedges would each cost a busy replica a handshake.
+                has_chunks=is_chunk_path(request.path) or request.path == AUTHORIZE_PULL.path,
                 fails_fast=True,
                 max_timeout_seconds=MAX_CALL_SECONDS,
             )
@@ -186,7 +188,10 @@ class IngestNodeWorker:
         self._counters.append(("ingest_failed_calls_total", lambda: client.failure_count))
         if group == _MODEL_LOG_NAME:
             pulls = SignedReadHandler(
-                environment, AUTHORIZE_PULL, functools.partial(self._read_model, client)
+                environment,
+                AUTHORIZE_PULL,
+                functools.partial(self._read_model, client),
+                MAX_PULL_RANGE_CHUNK_COUNT,
             )
             router.add_signed_relay(READ_MODEL_CHUNKS, pulls.serve_read)
             self._counters.append(("ingest_served_bytes_total", lambda: pulls.served_bytes))

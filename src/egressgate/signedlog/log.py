@@ -31,6 +31,7 @@ from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
 from egressgate.ledger.vendor_trust import find_accepted_authority
+from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
@@ -317,10 +318,12 @@ class SignedLog(Generic[State]):
         await outbound.call_witnesses([roster], request_chain, has_quorum, None, operation="report")
         return has_quorum()
 
-    async def read_chunks(self, file: PayloadFile, chunks: range) -> bytes:
+    async def read_chunks(
+        self, file: PayloadFile, chunks: range, max_length: int = MAX_RANGE_CHUNK_COUNT
+    ) -> bytes:
         """Return verified chunks of a logged file. The caller checks that its entry is witnessed."""
         with self.file_repairer.watch_read(file):
-            return await self.payloads.read_chunks(file, chunks)
+            return await self.payloads.read_chunks(file, chunks, max_length)
 
     async def read_file(self, file: PayloadFile) -> bytes:
         with self.file_repairer.watch_read(file):
