@@ -32,6 +32,8 @@ MAX_CALL_SECONDS = 60.0
 MAX_SYNC_SECONDS = 300.0
 # A download that makes progress extends its call by up to this time: the largest model at half that rate.
 MAX_DOWNLOAD_SECONDS = 900.0
+# A pull abandons a request for several chunks after this part of its timeout, which leaves time for a retry.
+RANGE_TIMEOUT_FRACTION = 0.75
 # The default timeout of a command or an API call, which outlasts such a burst.
 DEFAULT_TIMEOUT_SECONDS = MAX_CALL_SECONDS
 # A client that waits for a state checks it this often. A longer interval would show in a command's time.

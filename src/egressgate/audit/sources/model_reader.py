@@ -30,7 +30,11 @@ from egressgate.transport.group_client import GroupClient
 from egressgate.transport.progress import ProgressCounter
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
-from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS, draw_backoff_seconds
+from egressgate.transport.timing import (
+    MAX_COSIGNATURE_AGE_SECONDS,
+    RANGE_TIMEOUT_FRACTION,
+    draw_backoff_seconds,
+)
 from egressgate.transport.transfer_window import PullWindow
 
 
@@ -144,7 +148,15 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                 roster_notes=notes, version=version, start=chunks.start, end=chunks.stop
             )
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
-            data = require_chunk_count(chunks, (await await_reply(reply)).data)
+            # One slow connection must not use up the transfer's timeout. The retry has single chunks.
+            range_seconds = RANGE_TIMEOUT_FRACTION * timeout_seconds if len(chunks) > 1 else None
+            try:
+                async with asyncio.timeout(range_seconds):
+                    data = require_chunk_count(chunks, (await await_reply(reply)).data)
+            except TimeoutError:
+                raise UnavailableError(
+                    f"chunks {chunks.start} to {chunks.stop} did not arrive within {range_seconds} s"
+                ) from None
             file.verify_chunks(chunks.start, data)
             content.seek(file.locate_chunks(chunks).start)
             progress.add_bytes(content.write(data))
