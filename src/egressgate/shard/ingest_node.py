@@ -7,6 +7,7 @@ import asyncio
 import collections
 import dataclasses
 import functools
+import math
 import re
 from collections.abc import Callable, Mapping
 
@@ -35,14 +36,16 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.content_coding import CONTENT_ENCODING_HEADER
 from egressgate.transport.error_body import decode_error, encode_error
+from egressgate.transport.group_client import spawn_probe
 from egressgate.transport.heartbeats import hold_reply_until_exit
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.router import Router, has_json_body
 from egressgate.transport.rpc import decode_body, is_chunk_path
 from egressgate.transport.signed import CHUNK_SIGNATURE_HEADER, NONCE_HEADER, SIGNATURE_HEADER, SIGNER_HEADER
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, PULL_PROBE_INTERVAL_SECONDS
 
 _MODEL_LOG_NAME = "model-log"
+MAX_PULL_HEDGE_COUNT = 2  # From one worker to one replica at a time.
 _PATH_PATTERN = re.compile(r".*/(?P<group>[^/]+)-(?P<member_id>[0-9]{1,3})(?P<path>/v1/[a-z-]+-chunks)")
 # The others describe one connection.
 _RELAYED_HEADERS = (
@@ -60,13 +63,20 @@ class _ReplicaClient:
     """Sends requests to the replica `member_id`, or to another one of its group while that one fails."""
 
     def __init__(
-        self, http: HttpClient, history: CallHistory, get_urls: Callable[[], tuple[str, ...]], member_id: int
+        self,
+        http: HttpClient,
+        history: CallHistory,
+        get_urls: Callable[[], tuple[str, ...]],
+        member_id: int,
+        hedge_slots: Mapping[str, asyncio.Semaphore],
     ) -> None:
         self.failure_count = 0
         self._http = http
         self._history = history
         self._get_urls = get_urls
         self._member_id = member_id
+        self._hedge_slots = hedge_slots  # By URL.
+        self._next_probe_time = -math.inf
 
     async def send_request(self, request: Request) -> Response:
         headers = {name: request.headers[name] for name in _RELAYED_HEADERS if name in request.headers}
@@ -74,11 +84,16 @@ class _ReplicaClient:
             headers[OPERATOR_SERIAL_HEADER] = str(request.peer.serial)
         relayed, urls = Request(request.method, request.path, request.body, headers), self._get_urls()
         attempts: list[Attempt[str]] = []
+        is_pull = request.path == AUTHORIZE_PULL.path
+        is_probe = is_pull and self._start_probe(urls)
 
         async def call_replica(attempt: Attempt[str]) -> Response:
             attempts.append(attempt)
             http = attempt.bind_client(self._http)
-            response = await http.send_request(attempt.target, relayed, attempt.timeout_seconds)
+            if is_pull and len(attempts) > 1:
+                response = await self._send_hedge(http, attempt.target, relayed)
+            else:
+                response = await http.send_request(attempt.target, relayed, attempt.timeout_seconds)
             if response.status >= 500 and SIGNATURE_HEADER not in response.headers:
                 raise decode_error(response)
             return response
@@ -89,14 +104,14 @@ class _ReplicaClient:
                 self._history,
                 [Candidate(url, None) for url in urls],
                 call_replica,
-                CALL_TIMEOUT_SECONDS,
-                fan_out="leader",
+                MAX_CALL_SECONDS if is_pull else CALL_TIMEOUT_SECONDS,
+                fan_out="suspects" if is_probe else "leader",
                 first_index=self._member_id % len(urls),
                 operation=request.path,
-                # When a fleet pulls, early hedges would each cost a busy replica a handshake.
-                has_chunks=is_chunk_path(request.path) or request.path == AUTHORIZE_PULL.path,
+                has_chunks=is_chunk_path(request.path),
                 fails_fast=True,
                 max_timeout_seconds=MAX_CALL_SECONDS,
+                spawn=spawn_probe if is_probe else None,
             )
         response: Response | None = next(iter(answers.replies.values()), None)
         self.failure_count += response is None or (
@@ -108,6 +123,28 @@ class _ReplicaClient:
             response = _keep_part(response)
         headers = {name: value for name, value in response.headers.items() if name not in _CONNECTION_HEADERS}
         return replace(response, headers=headers)
+
+    async def _send_hedge(self, http: HttpClient, url: str, request: Request) -> Response:
+        """When a fleet pulls, every call is late, and unlimited hedges would triple the replicas' load."""
+        await (slots := self._hedge_slots[url]).acquire()
+
+        def release_slot(task: asyncio.Task[Response]) -> None:
+            slots.release()
+            if not task.cancelled():
+                task.exception()  # Otherwise the event loop logs it as unread.
+
+        # The replica works on a hedge that has lost, so that keeps its slot and its connection.
+        task = asyncio.create_task(http.send_request(url, request, CALL_TIMEOUT_SECONDS))
+        task.add_done_callback(release_slot)
+        return await asyncio.shield(task)
+
+    def _start_probe(self, urls: tuple[str, ...]) -> bool:
+        """Return whether the next call also asks the suspects, which would otherwise stay unused."""
+        now = asyncio.get_running_loop().time()
+        if now < self._next_probe_time or all(Candidate(url) not in self._history.suspects for url in urls):
+            return False
+        self._next_probe_time = now + PULL_PROBE_INTERVAL_SECONDS
+        return True
 
 
 def _keep_part(response: Response) -> Response:
@@ -138,6 +175,9 @@ class IngestNodeWorker:
         self._get_routes = get_routes
         self._open_store = functools.cache(open_store)
         self._history = CallHistory(environment.random)
+        self._hedge_slots = collections.defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_PULL_HEDGE_COUNT)
+        )
         self._models = ChunkCache()
         self._routers: dict[tuple[str, int], Router] = {}  # By the group and the member ID.
         self._counters: list[tuple[str, Callable[[], int]]] = []
@@ -183,7 +223,8 @@ class IngestNodeWorker:
         def get_urls() -> tuple[str, ...]:
             return self._get_routes().groups[group]
 
-        client, router = _ReplicaClient(self._http, self._history, get_urls, member_id), Router()
+        client = _ReplicaClient(self._http, self._history, get_urls, member_id, self._hedge_slots)
+        router = Router()
         environment = dataclasses.replace(self._environment, send_to_state=client.send_request)
         self._counters.append(("ingest_failed_calls_total", lambda: client.failure_count))
         if group == _MODEL_LOG_NAME:

@@ -161,7 +161,7 @@ class ShardClient:
             if self._fails_fast
             else 0,
             max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,
-            spawn=_spawn_probe if is_probe else None,
+            spawn=spawn_probe if is_probe else None,
         )
         return reply
 
@@ -272,6 +272,6 @@ def _create_history(credentials: Credentials | None) -> CallHistory:
     return CallHistory(credentials.random if credentials else random.Random(0))
 
 
-def _spawn_probe(coroutine: Coroutine[Any, Any, None]) -> None:
+def spawn_probe(coroutine: Coroutine[Any, Any, None]) -> None:
     _probe_tasks.add(task := asyncio.create_task(coroutine))
     task.add_done_callback(_probe_tasks.discard)

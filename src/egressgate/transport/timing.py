@@ -34,6 +34,8 @@ MAX_SYNC_SECONDS = 300.0
 MAX_DOWNLOAD_SECONDS = 900.0
 # A pull abandons a request for several chunks after this part of its timeout, which leaves time for a retry.
 RANGE_TIMEOUT_FRACTION = 0.75
+# During a pull, a replica that lost a hedge is asked again this often, or the others would keep its load.
+PULL_PROBE_INTERVAL_SECONDS = 1.0
 # The default timeout of a command or an API call, which outlasts such a burst.
 DEFAULT_TIMEOUT_SECONDS = MAX_CALL_SECONDS
 # A client that waits for a state checks it this often. A longer interval would show in a command's time.

@@ -5,12 +5,23 @@ import random
 from collections.abc import Awaitable, Callable
 from unittest import mock
 
-from egressgate.api.model_log import ModelChunksRequest, ModelDescription
+import msgspec
+
+from egressgate.api.model_log import (
+    READ_MODEL_CHUNKS,
+    READ_MODEL_HEAD,
+    ModelChunksRequest,
+    ModelDescription,
+    ModelHead,
+)
 from egressgate.api.payloads import Chunks
 from egressgate.audit.sources.model_reader import ModelReader
+from egressgate.audit.sources.peers import Peers
 from egressgate.errors import InputError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.loop import run_simulation
 
 MODEL = random.Random(0).randbytes(256 * CHUNK_SIZE_BYTES)
@@ -27,6 +38,7 @@ def download_model(before_reply: Callable[[range], Awaitable[None]]) -> bytes:
 
     describe_model = mock.AsyncMock(return_value=ModelDescription(file=FILE))
     reader = mock.Mock(_urls=["model-log"], _call_signed=read_chunks, _describe_model=describe_model)
+    reader._probe_replica = mock.AsyncMock()
     reader._site.chain.enrolment.slot = 0
     manifest = mock.Mock(version=1, model_sha256=FILE.sha256)
     return run_simulation(ModelReader.read_model(reader, manifest, TIMEOUT_SECONDS))
@@ -52,3 +64,36 @@ def test_pull_completes_if_a_model_log_of_the_previous_release_refuses_long_rang
             raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
 
     assert download_model(refuse_long_range) == MODEL and refused_ranges
+
+
+def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None:
+    urls, chunk_urls = ["https://first", "https://second", "https://third"], []
+
+    async def send_request(url: str, request: Request, _timeout_seconds: float) -> Response:
+        is_stalled = url == urls[0] and asyncio.get_running_loop().time() < stall_end_time
+        await asyncio.sleep(100 * TIMEOUT_SECONDS if is_stalled else 0.15)
+        if request.path == READ_MODEL_CHUNKS.path:
+            chunk_urls.append(url)
+            message = msgspec.msgpack.decode(request.body, type=ModelChunksRequest)
+            await asyncio.sleep(LATENCY_SECONDS)
+            reply = Chunks(data=MODEL[FILE.locate_chunks(range(message.start, message.end))])
+        elif request.path == READ_MODEL_HEAD.path:
+            reply = ModelHead(checkpoint="", roster_notes=())
+        else:
+            reply = ModelDescription(file=FILE)
+        return Response(200, msgspec.msgpack.encode(reply), {})
+
+    async def pull_model() -> bytes:
+        nonlocal stall_end_time
+        stall_end_time = asyncio.get_running_loop().time() + 0.1
+        return await reader.read_model(mock.Mock(version=1, model_sha256=FILE.sha256), TIMEOUT_SECONDS)
+
+    stall_end_time, http = 0.0, mock.Mock(send_request=send_request)
+    reader = ModelReader.__new__(ModelReader)
+    reader._urls, reader._peers = urls, Peers(http, http, mock.Mock(), random.Random(0))
+    reader._site = mock.Mock(**{"chain.enrolment.slot": 0, "chain.notes": ()})
+    reader.history = mock.Mock(**{"anchor.origin": "vendor", "get_size.return_value": 1})
+    client = GroupClient(http, urls, history=reader._peers.history)
+    with mock.patch.multiple(reader, _get_signed_client=lambda: client, _call_signed=client.call):
+        assert run_simulation(pull_model()) == MODEL
+    assert chunk_urls[0] != urls[0] and set(chunk_urls[len(chunk_urls) // 2 :]) == {urls[0]}

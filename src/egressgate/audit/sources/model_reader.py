@@ -18,13 +18,14 @@ from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Witness
 from egressgate.lineage.manifest import Manifest, verify_model_digest
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.call_history import Candidate
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.progress import ProgressCounter
@@ -32,6 +33,7 @@ from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import (
     MAX_COSIGNATURE_AGE_SECONDS,
+    PULL_PROBE_INTERVAL_SECONDS,
     RANGE_TIMEOUT_FRACTION,
     draw_backoff_seconds,
 )
@@ -136,7 +138,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         notes = chain.notes
         request = model_log.ModelRequest(roster_notes=notes, version=version)
         # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
-        self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
+        replica_index = self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
         file = (await await_reply(self._describe_model(request, timeout_seconds))).file
         verify_model_digest(manifest, file.sha256)
 
@@ -147,6 +149,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             request = model_log.ModelChunksRequest(
                 roster_notes=notes, version=version, start=chunks.start, end=chunks.stop
             )
+            self._get_signed_client().leader_id = replica_index  # The winner of a hedge has replaced it.
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
             # One slow connection must not use up the transfer's timeout. The retry has single chunks.
             range_seconds = RANGE_TIMEOUT_FRACTION * timeout_seconds if len(chunks) > 1 else None
@@ -161,9 +164,27 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             content.seek(file.locate_chunks(chunks).start)
             progress.add_bytes(content.write(data))
 
-        await download_chunks(file, copy_range, timeout_seconds, window=PullWindow(file.chunk_count))
+        probes = asyncio.create_task(self._probe_replica(self._urls[replica_index], timeout_seconds))
+        try:
+            await download_chunks(file, copy_range, timeout_seconds, window=PullWindow(file.chunk_count))
+        finally:
+            probes.cancel()
         file.verify_digest(compute_digest(model := content.getvalue()))
         return model
+
+    async def _probe_replica(self, url: str, timeout_seconds: float) -> None:
+        """Requests avoid a replica that has lost a hedge, until it answers one of these cheap calls."""
+        client = GroupClient(self._peers.outbound_http, [url], history=self._peers.history)
+        request = model_log.ModelHeadRequest(
+            origin=self.history.anchor.origin, known_size=self.history.get_size(0)
+        )
+        interval_seconds = PULL_PROBE_INTERVAL_SECONDS
+        while True:
+            await asyncio.sleep(interval_seconds)
+            if Candidate(url) in self._peers.history.suspects:
+                with suppress(EgressGateError):
+                    await client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds)
+                    interval_seconds *= 4  # Its disk may hang, which no probe shows.
 
     async def _describe_model(
         self, request: model_log.ModelRequest, timeout_seconds: float
