@@ -3,11 +3,10 @@
 import pytest
 
 from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
+from egressgate.transport.pull_window import MAX_PULL_CONNECTION_COUNT, PullWindow
 from egressgate.transport.transfer_window import (
     INITIAL_REQUEST_COUNT,
-    MAX_PULL_CONNECTION_COUNT,
     WINDOW_SECONDS,
-    PullWindow,
 )
 
 CHUNK_COUNT = 644  # 84 MB.

@@ -29,6 +29,7 @@ from egressgate.transport.call_history import Candidate
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.progress import ProgressCounter
+from egressgate.transport.pull_window import PullWindow
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import (
@@ -37,7 +38,6 @@ from egressgate.transport.timing import (
     RANGE_TIMEOUT_FRACTION,
     draw_backoff_seconds,
 )
-from egressgate.transport.transfer_window import PullWindow
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
