@@ -1,6 +1,7 @@
 """An S3 endpoint that receives every object in full, and keeps only the small ones."""
 
 import contextlib
+import http.client
 import http.server
 import multiprocessing
 import socket
@@ -23,17 +24,21 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 
     def do_PUT(self) -> None:
         if (size_bytes := int(self.headers["content-length"])) <= MAX_KEPT_BYTES:
+            if self.server.primary_host:
+                return self._forward_request(self.rfile.read(size_bytes))
             self.objects[self.path] = self.rfile.read(size_bytes)
         else:
             size_bytes -= len(self.rfile.read1(MAX_KEPT_BYTES))  # This empties its buffer.
             if size_bytes != self.connection.recv_into(_UNUSED_BUFFER, size_bytes, _DISCARD_FLAGS):
                 raise ConnectionError
             time.sleep(self.server.latency_seconds)
-        self._send_reply(200)
+        return self._send_reply(200)
 
     def do_GET(self) -> None:
         if "list-type" in urlsplit(self.path).query:
             return self._send_reply(200, b"<ListBucketResult></ListBucketResult>")
+        if self.server.primary_host:
+            return self._forward_request(None)
         return self._send_reply(200 if self.path in self.objects else 404, self.objects.get(self.path, b""))
 
     def do_DELETE(self) -> None:
@@ -45,6 +50,13 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *_: object) -> None:
         """Log nothing."""
+
+    def _forward_request(self, body: bytes | None) -> None:
+        connection = http.client.HTTPConnection(self.server.primary_host, self.server.server_port)
+        with contextlib.closing(connection):
+            connection.request(self.command, self.path, body)
+            response = connection.getresponse()
+            self._send_reply(response.status, response.read())
 
     def _send_reply(self, status: int, body: bytes = b"") -> None:
         self.send_response(status)
@@ -60,10 +72,12 @@ class _Server(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def run_discarding_store(latency_seconds: float) -> Iterator[str]:
-    """Yield its `payload_uri`."""
-    with _Server(("127.0.0.1", 0), _Handler) as server, confine_clients(server.server_port):
-        server.latency_seconds = latency_seconds
+def run_discarding_store(
+    latency_seconds: float, address: tuple[str, int] = ("127.0.0.1", 0), primary_host: str | None = None
+) -> Iterator[str]:
+    """Yield its `payload_uri`. Small objects go to the same port of `primary_host`, if there is one."""
+    with _Server(address, _Handler) as server, confine_clients(server.server_port):
+        server.latency_seconds, server.primary_host = latency_seconds, primary_host
         (process := multiprocessing.Process(target=server.serve_forever, daemon=True)).start()
         try:
             yield format_minio_url("bucket/vendor", f"127.0.0.1:{server.server_port}")

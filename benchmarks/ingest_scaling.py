@@ -32,7 +32,7 @@ from benchmarks.discarding_store import run_discarding_store
 from benchmarks.scripted_adapters import create_payload
 from benchmarks.scripted_site import ScriptedSite, Vendor
 from egressgate.admin.ingest_nodes import add_ingest_nodes
-from egressgate.cluster.control import Cluster
+from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.provisioning import provision_cluster, update_topology
 from egressgate.cluster.runtime import generate_runtime_root
@@ -103,6 +103,31 @@ def run_client(*arguments: object) -> None:
     uvloop.run(run_sites(*arguments))
 
 
+def start_clients(
+    arguments: argparse.Namespace, directory: Path, slots: range, barrier, is_finished
+) -> list[multiprocessing.Process]:
+    clients = [
+        multiprocessing.Process(
+            target=run_client,
+            args=(arguments, directory, slots[index :: arguments.clients], barrier, is_finished),
+            daemon=True,
+        )
+        for index in range(arguments.clients)
+    ]
+    for client in clients:
+        client.start()
+    return clients
+
+
+def stop_clients(clients: Sequence[multiprocessing.Process], is_finished) -> None:
+    """Every upload that has started ends with a receipt."""
+    is_finished.set()
+    for client in clients:
+        client.join()
+    if any(client.exitcode for client in clients):
+        raise SystemExit("a client has failed")
+
+
 def allocate_addresses(count: int) -> tuple[Address, ...]:
     return tuple(Address("127.0.0.1", port) for port in allocate_ports(count))
 
@@ -116,10 +141,13 @@ def start_ingest_nodes(directory: Path, count: int, free_cores: list[int]) -> No
         path.write_text(f"worker_count = 1\n{path.read_text()}")
     (cluster := Cluster(directory)).start_nodes(names)
     for node in (node for node in cluster.get_status() if node.name in names):
-        core = free_cores.pop()
-        for pid in measure.label_processes([node]):
-            for thread in Path(f"/proc/{pid}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), [core])
+        pin_node(node, free_cores.pop())
+
+
+def pin_node(node: NodeStatus, core: int) -> None:
+    for pid in measure.label_processes([node]):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), [core])
 
 
 @contextlib.contextmanager
@@ -168,22 +196,7 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
     # 2. Sample the rate each second.
     barrier, is_finished = multiprocessing.Barrier(arguments.clients + 1), multiprocessing.Event()
     accepted_bytes.value = receipted_bytes.value = accepted_request_count.value = 0
-    clients = [
-        multiprocessing.Process(
-            target=run_client,
-            args=(
-                arguments,
-                directory,
-                range(index, arguments.sites, arguments.clients),
-                barrier,
-                is_finished,
-            ),
-            daemon=True,
-        )
-        for index in range(arguments.clients)
-    ]
-    for client in clients:
-        client.start()
+    clients = start_clients(arguments, directory, range(arguments.sites), barrier, is_finished)
     barrier.wait(timeout=300)
     time.sleep(WARM_UP_SECONDS)
     labels = measure.label_processes(Cluster(directory).get_status())
@@ -201,12 +214,8 @@ def measure_vendor(arguments: argparse.Namespace, node_count: int, stack: contex
         totals.append(accepted_bytes.value)
     cpu_by_label = measure.sum_cpu_by_label(labels, cpu_seconds)
 
-    # 3. Every upload that has started ends with a receipt.
-    is_finished.set()
-    for client in clients:
-        client.join()
-    if any(client.exitcode for client in clients):
-        raise SystemExit("a client has failed")
+    # 3. Summarize.
+    stop_clients(clients, is_finished)
     nodes, rates = (
         Cluster(directory).get_status(),
         [round((b - a) / 1e6) for a, b in itertools.pairwise(totals)],

@@ -119,3 +119,9 @@ The merge also took each ingest worker to 900 MiB. A timer's closure named itsel
 **All sites ran `model pull` for 84 MB at once, with a p99 slowdown of 3.2.** The links of 100 Mbit/s or more took 28 to 56 s against 17, and those of 4 Mbit/s 187 to 216 s against 176.
 So about 25 s do not depend on the link, and they were not traced. One site's pull failed with `no chunk was transferred within 10 s`, which lost the figures of its machine's 17 sites.
 From the 30th second, a second vendor started on the same machines and enrolled 3,400 sites, which may explain that failure, but not the first 28 s.
+
+## Round 4: the questions
+
+1. Do eight ingest nodes of one core carry 3.2 times as much as two, and does the rate follow a doubling? One machine gave 2.5 to 2.7, but so did vendors that shared only that machine. It needs eight ingest machines, and enough others to send 21 Gbit/s through their tunnels.
+2. Which delay of a hedge, and how many puts of a worker, get a range into a distributed store soonest while one of its machines is silent? It needs the 24 store machines and the twelve ingest machines, but no site.
+3. With those settings and the later changes to sites, uploads and pulls, which targets of both nights hold in three runs, and what stands in the way of the others? It needs the full layout.

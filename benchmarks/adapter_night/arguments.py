@@ -33,7 +33,7 @@ def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_night_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "--read-lead-seconds", type=int, choices=(10, 30, 60, 120), default=60, help="of `releaser serve`"
+        "--read-lead-seconds", type=int, choices=(10, 30, 45, 60, 120), default=60, help="of `releaser serve`"
     )
     parser.add_argument("--close-connections", action="store_true", help="to the vendor, before each night")
     parser.add_argument("--no-auditors", action="store_true")

@@ -6,6 +6,7 @@ import ctypes
 import datetime
 import gc
 import os
+import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -25,7 +26,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.summed_tables import unpack_totals
 from tests.history.log_reader import read_gate_payload, read_payload_copies
 
-_COMPARISON_INTERVAL = 4  # In nights. The merge verifies every chunk of every night.
+_COMPARISON_INTERVAL = 16  # In nights. The merge verifies every chunk of every night.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -108,10 +109,8 @@ async def _release_day(site: AdapterSite, night: AdapterNight, stack: contextlib
 def _read_adapter(site: AdapterSite, window: datetime.date, index: int) -> bytes:
     """Return the gate's copy, which the shard's must equal. An LLM night compares each site's in turn."""
     auditor_file = site.directory / "auditor.toml"
-    if (
-        site.model == "llama"
-        and (site.seed // _COMPARISON_INTERVAL + window.toordinal()) % _COMPARISON_INTERVAL
-    ):
+    turn = zlib.crc32(site.directory.name.encode()) + window.toordinal()
+    if site.model == "llama" and turn % _COMPARISON_INTERVAL:
         return read_gate_payload(auditor_file, index)
     payload, shard_payload = read_payload_copies(auditor_file, index)
     if payload != shard_payload:

@@ -69,7 +69,7 @@ def build_job(
         key_file=str(directory / "upload.key"),
         send_times=list(send_times),
         uses_bbr=system == "tcp-bbr",
-        round_count=arguments.rounds,
+        round_count=len(send_times) or arguments.rounds,
         idle_seconds=arguments.idle_seconds,
     )
 

@@ -63,14 +63,16 @@ def merge_records(parts: Sequence[AdapterNightRecord]) -> AdapterNightRecord:
         samples = part.machines[0].cpu_samples
         cpu_seconds.update(samples[: sample_index + 1][-1])
         faults.update(part.measurements["faults"])
-        if len(samples) < sample_index:  # --duration-seconds was too short.
-            faults["machines_that_ended_early"] += 1
+    arrived_copies = [copies for part in parts for copies in part.measurements.get("arrived_copies", ())]
     measurements = {
         "machine_count": len(parts),
         "cpu_seconds": {label: round(seconds, 3) for label, seconds in sorted(cpu_seconds.items())},
         "uplink_copies": round(sum(part.measurements["uplink_copies"] for part in parts), 3),
         "election_count": sum(part.measurements["election_count"] for part in parts),
         "max_site_copies": max(part.measurements["max_site_copies"] for part in parts),
+        "arrived_copies": {
+            f"p{rank}": compute_percentile(arrived_copies, rank / 100) for rank in (50, 99, 100)
+        },
         "faults": faults,
     }
     for name in ("final_mib", "peak_mib"):
@@ -171,5 +173,5 @@ def print_report(machines: Sequence[MachineResults]) -> list[str]:
     print_rounds(rounds := [part for machine in machines for part in machine.rounds], fleet, capacity_mbit)
     pulls = {(part.send_time, digest) for part in rounds for digest in part.sha256_digests}
     if len(pulls) != len(dict(pulls)):
-        errors.append("the sites of one pull have different models")
+        errors.append("the sites of one pull have different models, or none")
     return errors

@@ -2,15 +2,14 @@
 
 provision  once; then copy --dir to every machine
 start      on every machine: its inputs, links and nodes. Run again, it starts the nodes that have stopped
-night      on every machine, with the same options, as often as the budget allows
-compare    like `night`: Flower, plain TCP, or uploads straight to the store, over the same links
-merge      on one of the vendor's machines: merges the nights since the last merge
-pull       on every machine, with the same --start-time: each site pulls the newest version
+run        on every machine, with the same options: nights, comparisons, merges and pulls, in the given order.
+           Each starts when all machines are ready. The comparisons are Flower, plain TCP, and uploads
+           straight to the store, over the same links. A merge has the nights since the last one
 collect    on every machine: checks its sites' history, and writes its results
 report     once, on the files that `collect` wrote
 
 The LLM night has --model llama --rank 16 --format summed --dtype bfloat16 --contracts 100 --vendor-mbit 10000
---mtu 9000, with --ingest-hosts and --store-hosts. Those need nginx and minio.
+--mtu 9000 --epsilon 1e6, with --ingest-hosts and --store-hosts. Those need nginx and minio.
 
 `start` enables forwarding and adds namespaces, host names and nftables rules, which stay, so use disposable
 machines. Each site machine limits its traffic to its sites' fair share of --vendor-mbit. To alternate between
@@ -29,18 +28,19 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.adapter_night import comparison, links, services, weekly
+from benchmarks.adapter_night import comparison, links, services
 from benchmarks.adapter_night.arguments import add_fleet_arguments, add_night_arguments, list_fleet
+from benchmarks.adapter_night.barrier import FleetBarrier
 from benchmarks.adapter_night.fair_sharing import compute_link_share
-from benchmarks.adapter_night.faults import FAULT_KINDS
 from benchmarks.adapter_night.fleet_report import MachineResults, TransferRound, print_report
 from benchmarks.adapter_night.history import check_site_histories
 from benchmarks.adapter_night.inputs import write_days
 from benchmarks.adapter_night.machine import Machine, find_interface
-from benchmarks.adapter_night.nights import NightInterval, run_night, start_clients
+from benchmarks.adapter_night.nights import start_clients
 from benchmarks.adapter_night.nodes import provision_nodes, start_machine_programs
 from benchmarks.adapter_night.report import AdapterNightRecord
-from benchmarks.adapter_night.roofline import Rates, get_form, measure_rates
+from benchmarks.adapter_night.roofline import Rates, measure_rates
+from benchmarks.adapter_night.steps import STEP_NAMES, StepRunner
 from egressgate.cluster.control import Cluster
 
 _FLEET_FILE_NAME = "fleet.json"
@@ -55,6 +55,8 @@ class MachineSetup:
 def provision_hosts(arguments: argparse.Namespace) -> None:
     if bool(arguments.ingest_hosts) != bool(arguments.store_hosts):
         sys.exit("--ingest-hosts and --store-hosts need each other")
+    if len(arguments.vendor_hosts) % 3:
+        sys.exit("the number of --vendor-hosts must be a multiple of 3")
     fleet = list_fleet(arguments.dir, arguments.input_directory, arguments)
     provision_nodes(arguments.dir, fleet, arguments.vendor_hosts, arguments, arguments.ingest_hosts)
     comparison.write_certificate(arguments.dir, (arguments.ingest_hosts or arguments.vendor_hosts)[0])
@@ -115,6 +117,7 @@ def create_network(machine: Machine, directory: Path) -> list[int]:
     )
     links.limit_vendor_rate(vendor_router, share_mbit, options.mtu)
     links.limit_vendor_rate(None, share_mbit, options.mtu, "vendor")
+    links.count_forwarded_bytes(site_links)
     return links.create_links(site_links, directory, site_router, vendor_router, options.mtu)
 
 
@@ -135,66 +138,17 @@ def start_machine(arguments: argparse.Namespace) -> None:
     os.sync()
 
 
-def run_nights(arguments: argparse.Namespace) -> None:
-    machine = enter_machine(arguments.dir, arguments.host)
-    start_time = arguments.start_time
-    with contextlib.ExitStack() as stack:
-        clients = start_clients(machine.sites, arguments, stack)
-        for index, kind in enumerate(arguments.kinds, len(list(arguments.dir.glob("night-*.json")))):
-            (night_file := arguments.dir / f"night-{index:03}.json").touch()  # A failed night uses a window.
-            interval = NightInterval(start_time, start_time + arguments.duration_seconds)
-            lead_seconds = arguments.read_lead_seconds + 1 if get_form(kind) == "serve" else 1
-            record = run_night(
-                machine, clients, index, kind, arguments, lead_seconds=lead_seconds, interval=interval
-            )
-            night_file.write_bytes(msgspec.json.encode(record))
-            seconds = max((result.seconds for result in record.results), default=0)
-            print(f"{kind} night: max_seconds={seconds:.2f}", dict(record.measurements["faults"]), flush=True)
-            start_time += arguments.interval_seconds
-
-
-def write_round(directory: Path, record: TransferRound) -> None:
-    (directory / f"round-{record.send_time:.0f}.json").write_bytes(msgspec.json.encode(record))
-
-
-def run_comparison(arguments: argparse.Namespace) -> None:
-    """Flower has one server. Plain TCP has one on each machine that receives uploads, as egressgate does."""
-    machine, system, directory = enter_machine(arguments.dir, arguments.host), arguments.system, arguments.dir
-    server_hosts = machine.ingest_hosts or load_options(directory).vendor_hosts
-    if "tcp" not in system:
-        server_hosts = [services.STORE_HOST if system == "store" else server_hosts[0]]
-    send_times = [
-        arguments.start_time + index * arguments.interval_seconds for index in range(arguments.rounds)
-    ]
-    programs = []
-    for index, server_host in enumerate(server_hosts):
-        fleet = machine.fleet[index :: len(server_hosts)]
-        if (sites := [site for site in machine.sites if site in fleet]) or arguments.host == server_host:
-            job = comparison.build_job(system, directory, server_host, fleet, sites, arguments, send_times)
-            programs.append((job, comparison.start_program(system, directory, job, arguments.peer_python)))
-    for job, process in programs:
-        for index, measurements in enumerate(comparison.read_rounds(process)):
-            comparison.print_measurements(system, measurements)
-            seconds, rates_mbit = measurements["seconds"], measurements.get("rates_mbit", [])
-            write_round(
-                directory, TransferRound(system, send_times[index], job.count_bytes(), seconds, rates_mbit)
-            )
-
-
-def run_merge(arguments: argparse.Namespace) -> None:
-    machine = enter_machine(arguments.dir, arguments.host)
-    weekly.initialize_model(arguments.dir, machine.fleet[0])
-    print(json.dumps(weekly.measure_merge(machine, arguments.label)))
-
-
-def run_pulls(arguments: argparse.Namespace) -> None:
-    if sites := enter_machine(arguments.dir, arguments.host).sites:
-        pulls = weekly.pull_models(sites, arguments.start_time)
-        seconds = {host: pull.seconds for host, pull in pulls.items()}
-        comparison.print_measurements("pull", {"seconds": seconds})
-        _, sizes_bytes, digests = zip(*pulls.values(), strict=True)
-        record = TransferRound("pull", arguments.start_time, sizes_bytes[0], seconds, [], list(set(digests)))
-        write_round(arguments.dir, record)
+def run_steps(arguments: argparse.Namespace) -> None:
+    options = load_options(arguments.dir)
+    hosts = [*options.site_hosts, *options.vendor_hosts, *options.ingest_hosts, *options.store_hosts]
+    # A site's machine coordinates, because no fault silences one.
+    with contextlib.closing(FleetBarrier(arguments.host, list(dict.fromkeys(hosts)))) as barrier:
+        machine = enter_machine(arguments.dir, arguments.host)
+        failed_steps = StepRunner(machine, options.vendor_hosts, arguments, barrier).run_steps(
+            arguments.steps
+        )
+    if failed_steps:
+        sys.exit(f"these steps failed: {', '.join(failed_steps)}")
 
 
 def collect_results(arguments: argparse.Namespace) -> None:
@@ -203,10 +157,15 @@ def collect_results(arguments: argparse.Namespace) -> None:
     contents = (path.read_bytes() for path in sorted(directory.glob("night-*.json")))
     nights = [msgspec.json.decode(content, type=AdapterNightRecord) for content in contents if content]
     results = [result for night in nights for result in night.results]
-    if machine.sites and not arguments.no_history:
+    # The first sites are the largest. Links and faults are independent of a site's size.
+    if sites := machine.sites[: arguments.history_sites]:
+        names = {site.directory.name for site in sites}
         with contextlib.ExitStack() as stack:
-            clients = start_clients(machine.sites, arguments, stack)
-            violations = list(map(str, check_site_histories(machine.sites, results, clients).violations))
+            clients = start_clients(sites, arguments, stack)
+            report = check_site_histories(
+                sites, [result for result in results if result.site in names], clients
+            )
+            violations = list(map(str, report.violations))
     for result in results:
         result.calls.clear()
     round_files = sorted(directory.glob("round-*.json"))
@@ -234,21 +193,20 @@ def main() -> None:
     functions = {
         "provision": provision_hosts,
         "start": start_machine,
-        "night": run_nights,
+        "run": run_steps,
         "collect": collect_results,
         "report": report_results,
-        "compare": run_comparison,
-        "merge": run_merge,
-        "pull": run_pulls,
     }
     steps = parser.add_subparsers(required=True, dest="step")
-    provision, start, night, collect, report, compare, merge, pull = map(steps.add_parser, functions)
-    for step in (provision, start, night, collect, compare, merge, pull):
+    provision, start, run, collect, report = map(steps.add_parser, functions)
+    for step in (provision, start, run, collect):
         step.add_argument("--dir", type=lambda text: Path(text).resolve(), required=True)
-    for step in (start, night, collect, compare, merge, pull):
+    for step in (start, run, collect):
         step.add_argument("--host", required=True, help="this machine, as `provision` named it")
     add_fleet_arguments(provision)
-    provision.add_argument("--vendor-hosts", nargs=3, required=True, help="the faults affect the second")
+    provision.add_argument(
+        "--vendor-hosts", nargs="+", required=True, help="in triples; the faults affect the second"
+    )
     provision.add_argument("--site-hosts", nargs="+", required=True, help="sites are assigned round-robin")
     provision.add_argument("--input-directory", type=Path, required=True, help="on each of --site-hosts")
     provision.add_argument("--ingest-hosts", nargs="+", default=[], help="each also runs a balancer")
@@ -258,22 +216,13 @@ def main() -> None:
     )
     provision.add_argument("--parity", type=int, default=1, help="of each set's drives")
     provision.add_argument("--set-size", type=int, default=4, help="the store's drives that hold one object")
-    add_night_arguments(night)
-    night.add_argument(
-        "--kinds", nargs="+", choices=("api", "serve", "command", *FAULT_KINDS), default=["api"]
-    )
-    for step in (night, compare, pull):
-        step.add_argument("--start-time", type=float, required=True, help="of the first, in POSIX seconds")
-    for step in (night, compare):
-        step.add_argument("--interval-seconds", type=float, default=75, help="between the start times")
-    night.add_argument("--duration-seconds", type=float, default=35, help="faults then end, and checks start")
+    run.add_argument("steps", nargs="+", choices=STEP_NAMES)
+    add_night_arguments(run)
+    comparison.add_comparison_arguments(run)
     collect.add_argument("--output", type=Path, required=True)
-    collect.add_argument("--no-history", action="store_true", help="for an interim report")
-    merge.add_argument("--label", required=True)
+    collect.add_argument("--history-sites", type=int, help="of this machine, to check; default: all")
     collect.set_defaults(releaser_processes=None, no_auditors=False)
     report.add_argument("files", type=Path, nargs="+")
-    comparison.add_comparison_arguments(compare)
-    compare.add_argument("--system", choices=(*comparison.SYSTEMS, "store"), required=True)
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The launcher and the clients' server fork after importing it.
     functions[arguments.step](arguments)

@@ -24,6 +24,7 @@ from egressgate.releaser.writing.tensor_cells import TensorValues
 ADAPTER_QUERY_NAME = "adapter"
 STATISTIC_COUNT = 39
 _CLIP_NORM = 1.0
+_MAX_SITE_COUNT = 100_000
 _ATTENTION_MODULES = ("self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj", "self_attn.o_proj")
 # Each model's number of layers, and the input and output size of each adapted module.
 MODELS = {
@@ -115,7 +116,7 @@ def list_adapter_sites(
             directory=directory / "sites" / f"site-{index:04}",
             outcome_file=input_directory / f"site-{index:04}",
             row_count=contract_counts[index] * workload.ROWS_PER_UNIT,
-            seed=seed * 100_000 + index,
+            seed=seed * _MAX_SITE_COUNT + index,
             contract_count=contract_counts[index],
             model=model,
             rank=rank,
@@ -127,12 +128,18 @@ def list_adapter_sites(
     ]
 
 
+def draw_fleet_direction(site: AdapterSite, value_count: int) -> NDArray[np.float32]:
+    """Return the signal that the gradients of all sites share, and that a merge must find."""
+    generator = np.random.default_rng([_MAX_SITE_COUNT, site.seed // _MAX_SITE_COUNT])
+    return generator.standard_normal(value_count, np.float32)
+
+
 def write_day(site: AdapterSite, window: datetime.date) -> Reference:
     """Write and complete the day, and return its clipped sums, which no code of the releaser computes."""
     query, generator = site.build_plan().get_query(ADAPTER_QUERY_NAME), np.random.default_rng(site.seed)
     table = workload.generate_outcomes(site.row_count, site.seed, unit_count=site.contract_count)
-    # A gradient is the site's direction plus a random slice of `pool`. About half of the norms exceed 1.
-    direction = generator.standard_normal(query.size, np.float32)
+    # A gradient is the fleet's direction plus a random slice of `pool`. About half of the norms exceed 1.
+    direction = draw_fleet_direction(site, query.size)
     pool = generator.standard_normal(2 * query.size, np.float32)
     clipped_sum = np.zeros(query.size)
 

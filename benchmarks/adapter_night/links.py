@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -23,6 +24,7 @@ BYTES_PER_MBIT = 125_000
 ETHERNET_MTU = 1500
 _INITIAL_WINDOW_BYTES = 10 * ETHERNET_MTU
 _ROUTER_ADDRESS = "192.0.2.254"
+_COUNTER_TABLE = "adapter_night_counters"
 SITE_PREFIX = "198.18.0.0/16"
 # Neighbour entries are permanent, because all namespaces share a limit of 1,024 dynamic ones.
 _ROUTER_MAC, _SITE_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
@@ -211,6 +213,21 @@ def read_sent_bytes(links: Sequence[Link]) -> list[int]:
     """Return what each site of `create_links` has sent, with headers and packets that its link dropped."""
     received_bytes = read_received_bytes()
     return [received_bytes[f"access{index + 1}"] for index in range(len(links))]
+
+
+def count_forwarded_bytes(links: Sequence[Link]) -> None:
+    """Count what each site sends through the caller's namespace, which follows both of its limits."""
+    rules = "".join(f"ip saddr {link.host} counter\n" for link in links)
+    table = (
+        f"table ip {_COUNTER_TABLE} {{ chain forward {{ type filter hook forward priority 0\n{rules}}}; }}"
+    )
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+
+
+def read_forwarded_bytes() -> list[int]:
+    """Return the counters of `count_forwarded_bytes`. They include headers, but no dropped packet."""
+    text = subprocess.check_output(["nft", "list", "table", "ip", _COUNTER_TABLE], text=True)
+    return list(map(int, re.findall(r"bytes (\d+)", text)))
 
 
 def read_received_bytes() -> dict[str, int]:

@@ -43,6 +43,11 @@ class Machine:
             return [links.read_received_bytes()[self.interface]]
         return links.read_sent_bytes([site.link for site in self.sites])
 
+    def read_arrived_bytes(self) -> list[int]:
+        """Return what each of `sites` has sent, without dropped packets. Only separate machines count it."""
+        with links.use_host(self.name):
+            return links.read_forwarded_bytes()
+
     def read_usage(self) -> dict[str, float]:
         return read_machine_usage() | {"uploaded_bytes": sum(self.read_uploaded_bytes())}
 

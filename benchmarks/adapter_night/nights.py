@@ -7,9 +7,9 @@ import operator
 import os
 import time
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from benchmarks import fleet_measurements as measure
+from benchmarks.adapter_night.barrier import FleetBarrier
 from benchmarks.adapter_night.clients import AdapterNight, serve_site_auditor, serve_site_releaser
 from benchmarks.adapter_night.faults import PeakFaults, reset_vendor_connections
 from benchmarks.adapter_night.inputs import AdapterSite, count_payload_bytes
@@ -22,13 +22,6 @@ from benchmarks.fleet_night import FleetClients
 
 _POLL_INTERVAL_SECONDS = 0.005
 CPU_SAMPLE_INTERVAL_SECONDS = 0.25
-
-
-class NightInterval(NamedTuple):
-    """The POSIX times that separate machines agree on. Faults last, and checks wait, until `end_time`."""
-
-    start_time: float
-    end_time: float
 
 
 def start_clients(
@@ -45,9 +38,9 @@ def run_night(
     arguments: argparse.Namespace,
     *,
     lead_seconds: float = 0,
-    interval: NightInterval | None = None,
+    barrier: FleetBarrier | None = None,
 ) -> AdapterNightRecord:
-    """Without `interval`, it starts `lead_seconds` after its preparation, and ends with its releases."""
+    """It starts `lead_seconds` after all machines' preparation, and ends with their last release."""
     with contextlib.ExitStack() as stack:
         faults = PeakFaults(machine, kind, machine.fleet[0].seed + night_index, stack)
         nodes = machine.cluster.get_status()
@@ -58,9 +51,7 @@ def run_night(
         election_count = measure.sum_metric(survivors, "raft_elections_total")
         for site in machine.sites if arguments.close_connections else ():
             reset_vendor_connections(site.link)
-        if interval and time.time() + lead_seconds > interval.start_time:
-            raise TimeoutError(f"night {night_index} was not prepared {lead_seconds} s before its start time")
-        start_time, end_time = interval or (time.time() + lead_seconds, 0)
+        start_time = (barrier.wait_for_machines() if barrier else time.time()) + lead_seconds
         night = AdapterNight(
             window=datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=night_index),
             start_time=start_time,
@@ -69,11 +60,12 @@ def run_night(
             read_lead_seconds=arguments.read_lead_seconds,
         )
         clients.schedule_night(night)
+        arrived_bytes = machine.read_arrived_bytes() if barrier and machine.sites else []
 
         time.sleep(max(0, start_time - time.time() - 0.05))
         cpu_seconds, initial_bytes = measure.read_cpu_seconds(labels), machine.read_uploaded_bytes()
-        cpu_samples, usage_samples = [], []  # A machine does not know when the others' releases end.
-        while time.time() < end_time or not clients.have_releases_ended():
+        cpu_samples, usage_samples = [], []
+        while not clients.have_releases_ended() or (barrier and not barrier.have_machines_arrived()):
             time.sleep(_POLL_INTERVAL_SECONDS)
             faults.apply_due_faults(initial_bytes)
             if time.time() > start_time + len(cpu_samples) * CPU_SAMPLE_INTERVAL_SECONDS:
@@ -85,13 +77,16 @@ def run_night(
         copies = [size_bytes / payload_bytes for size_bytes in sent_bytes]
         measurements = {
             "cpu_seconds": measure.sum_cpu_by_label(labels, cpu_seconds),
-            "uplink_copies": round(sum(copies) / len(machine.fleet), 4 if interval else 3),
+            "uplink_copies": round(sum(copies) / len(machine.fleet), 4 if barrier else 3),
             "max_site_copies": round(max(copies), 2),
             "election_count": int(measure.sum_metric(survivors, "raft_elections_total") - election_count),
             "load_average": round(os.getloadavg()[0]),
             "faults": faults.count_faults(),
             **sum_memory_by_label(labels),
         }
+        if arrived_bytes:
+            sizes_bytes = map(operator.sub, machine.read_arrived_bytes(), arrived_bytes)
+            measurements["arrived_copies"] = [round(size / payload_bytes, 2) for size in sizes_bytes]
         if faults.power_loss_time:
             measurements["faults"]["at_seconds"] = round(faults.power_loss_time - start_time, 1)
     if faults.victim_names:

@@ -1,6 +1,7 @@
 """Provisions the cluster, and starts each node in its host's namespace, with the probes in each gate."""
 
 import argparse
+import itertools
 import os
 import subprocess
 import sys
@@ -29,7 +30,6 @@ from egressgate.provision.layout import (
     NodeSettings,
     SiteLayout,
     VendorLayout,
-    repeat_groups,
 )
 
 
@@ -40,7 +40,7 @@ def provision_nodes(
     arguments: argparse.Namespace,
     ingest_hosts: Sequence[str] = (),
 ) -> None:
-    """A site's three replicas share its host. Each of the three `vendor_hosts` is a zone.
+    """A site's three replicas share its host. Each triple of `vendor_hosts` has one host in each zone.
 
     With `ingest_hosts`, the vendor has a public URL, and keeps its payloads in the store.
     """
@@ -49,20 +49,23 @@ def provision_nodes(
         listen_host="0.0.0.0", metrics_host="0.0.0.0", runtime_root=f"/dev/shm/egressgate-fleet/{first_port}"
     )
 
-    def list_vendor_addresses(count: int, port: int) -> tuple[Address, ...]:
+    def list_groups(member_count: int, port: int, group_count: int) -> tuple[tuple[Address, ...], ...]:
+        """The groups take the triples of `vendor_hosts` in turn."""
+        ports = [itertools.count(port, PORTS_PER_NODE) for _ in vendor_hosts]
+        host_indexes = (
+            [(3 * group + member % 3) % len(vendor_hosts) for member in range(member_count)]
+            for group in range(group_count)
+        )
         return tuple(
-            Address(vendor_hosts[index % 3], port + index // 3 * PORTS_PER_NODE) for index in range(count)
+            tuple(Address(vendor_hosts[index], next(ports[index])) for index in indexes)
+            for indexes in host_indexes
         )
 
-    group_port_count = -(-arguments.witnesses // 3) * PORTS_PER_NODE
     vendor = VendorLayout(
         name="vendor.example",
-        witness_groups=tuple(
-            list_vendor_addresses(arguments.witnesses, first_port + index * group_port_count)
-            for index in range(vars(arguments).get("witness_groups", 1))
-        ),
-        model_log=list_vendor_addresses(3, first_port + 1000),
-        shards=repeat_groups([list_vendor_addresses(3, first_port + 2000)], arguments.shards),
+        witness_groups=list_groups(arguments.witnesses, first_port, vars(arguments).get("witness_groups", 1)),
+        model_log=list_groups(3, first_port + 1000, 1)[0],
+        shards=list_groups(3, first_port + 2000, arguments.shards),
         settings=settings,
     )
     if ingest_hosts:
