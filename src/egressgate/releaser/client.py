@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import datetime
 from collections.abc import Collection
 from os import PathLike
@@ -168,9 +169,10 @@ class ReleaseClient(TotalsSubmitter):
                 if self._read_options.unit_register:  # The owner may pause, remove a unit and resume.
                     policy_scope = pin_policy(ledger)
             remaining_seconds = deadline - loop.time()
+            options = dataclasses.replace(self._read_options, streams_summed_totals=True)
             totals = await calls.close_if_cancelled(
                 compute_totals_in_thread(
-                    due_plan, files, planned_names, options=self._read_options, approved_plan=encoded_plan
+                    due_plan, files, planned_names, options=options, approved_plan=encoded_plan
                 )
             )
             payloads = {**totals.payloads, **dropped}

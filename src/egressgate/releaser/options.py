@@ -36,6 +36,7 @@ class ReadOptions:
     With `row_id_column`, a repeated row counts once. With `has_distinct_rows`, no unit can make two files
     equal, so those are an InputError in any pass. With `has_valid_rows`, so is an ambiguous row.
     With `has_ambiguous_rows`, a vector type may be inferred from one, so an unattended pass compares none.
+    With `streams_summed_totals`, the blocks of a local summed part are read and verified only when used.
     """
 
     is_unattended: bool = False
@@ -52,6 +53,7 @@ class ReadOptions:
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB
     has_default_memory_limit: bool = False
     summed_tables: SummedTables | None = None
+    streams_summed_totals: bool = False
 
     def fit_memory_limit(self, plan: Plan) -> "ReadOptions":
         """Return options in which a default `memory_limit_mib` has grown to hold the totals of `plan`."""

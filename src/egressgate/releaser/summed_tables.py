@@ -1,5 +1,6 @@
 """Takes a summed table's totals from the part that the site's accumulator signed."""
 
+import functools
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -8,13 +9,15 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.packed_totals import PackedTotals, QueryTotals
+from egressgate.releaser.packed_totals import PackedTotals, QueryTotals, unpack_segments
 from egressgate.releaser.parts.summed_format import (
     BLOCK_SIZE_BYTES,
     PartScope,
+    PartSection,
     SummedIndex,
     UnitRules,
     get_summed_part_name,
+    open_packed_section,
     read_index,
     read_packed_section,
 )
@@ -70,9 +73,13 @@ def read_summed_table(
                 if summed is None:
                     causes.add_anomalies([Anomaly(Cause.UNSUMMED_QUERY, f"query {query.name!r}")], part.path)
                     continue
-                with attribute_errors(part):
-                    blocks = read_packed_section(read_range, summed.totals, pool)
-                payloads[query.name] = PackedTotals(blocks, BLOCK_SIZE_BYTES, summed.totals.size_bytes)
+                if options.streams_summed_totals and part.is_local:
+                    totals = _stream_totals(part, summed.totals)
+                else:
+                    with attribute_errors(part):
+                        blocks = read_packed_section(read_range, summed.totals, pool)
+                    totals = PackedTotals(blocks.__getitem__, BLOCK_SIZE_BYTES, summed.totals.size_bytes)
+                payloads[query.name] = totals
                 diagnostics[query.name] = summed.diagnostics
     return ReadTotals(
         payloads,
@@ -90,8 +97,20 @@ def read_summed_table(
 def unpack_totals(totals: QueryTotals) -> bytes:
     if not isinstance(totals, PackedTotals):
         return totals
-    totals.unpack_range(0, (payload := PayloadBuffer(len(totals))).view)
+    unpack_segments(totals.read_range(0, len(totals)), (payload := PayloadBuffer(len(totals))).view)
     return payload.take_bytes()
+
+
+def _stream_totals(part: OutcomeFile, section: PartSection) -> PackedTotals:
+    """Memory for all blocks would cost more than their upload (journal/site-cpu.md)."""
+    read_packed_block = open_packed_section(functools.partial(part.store.read_file, part.entry), section)
+
+    @functools.lru_cache(maxsize=1)  # A range of the upload may end inside a block.
+    def read_block(index: int) -> memoryview:
+        with attribute_errors(part):
+            return read_packed_block(index)
+
+    return PackedTotals(read_block, BLOCK_SIZE_BYTES, section.size_bytes, is_streamed=True)
 
 
 def _has_same_units(rules: UnitRules, options: ReadOptions) -> bool:

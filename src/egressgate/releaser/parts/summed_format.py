@@ -194,6 +194,22 @@ def read_packed_section(read_range: ReadRange, section: PartSection, executor: E
     return blocks
 
 
+def open_packed_section(read_range: ReadRange, section: PartSection) -> Callable[[int], memoryview]:
+    """Return a reader of one packed block by its index. It raises InputError if that block is damaged."""
+    ranges = _list_block_ranges(section, section.offset)
+
+    def read_block(index: int) -> memoryview:
+        _verify_block(data := read_range(*ranges[index]), section.blocks[index])
+        return memoryview(data)
+
+    return read_block
+
+
+def _verify_block(data: bytes | memoryview, block: PartBlock) -> None:
+    if _hash_block(data) != block.sha256:
+        raise InputError("a block of the summed part does not match its signed digest, so it is damaged")
+
+
 def _read_blocks(
     read_range: ReadRange,
     section: PartSection,
@@ -202,8 +218,7 @@ def _read_blocks(
     executor: Executor,
 ) -> None:
     def verify_block(data: bytes | memoryview, block: PartBlock, output: memoryview) -> None:
-        if _hash_block(data) != block.sha256:
-            raise InputError("a block of the summed part does not match its signed digest, so it is damaged")
+        _verify_block(data, block)
         store_block(data, output)
 
     ranges = zip(_list_block_ranges(section, section.offset), section.blocks, outputs, strict=True)

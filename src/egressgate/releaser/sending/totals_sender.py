@@ -5,9 +5,11 @@ import contextlib
 import datetime
 import hashlib
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from egressgate.api.gate import RELEASE, ReleaseReply, ReleaseRequest, TotalsUpload
@@ -19,7 +21,7 @@ from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT, MAX_TOTAL
 from egressgate.privacy._payload import pack_values
 from egressgate.privacy.buffers import allocate_buffer
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
-from egressgate.releaser.packed_totals import PackedTotals, QueryTotals
+from egressgate.releaser.packed_totals import PackedTotals, PackedValues, QueryTotals, unpack_segments
 from egressgate.transport.chunk_transfer import MAX_COPY_COUNT, upload_chunks
 from egressgate.transport.transfer_window import TotalsWindow
 
@@ -27,6 +29,7 @@ from egressgate.transport.transfer_window import TotalsWindow
 MAX_UNCHUNKED_BYTES = CHUNK_SIZE_BYTES
 # The vendor can time an upload. Only a total of over 512 clip norms needs more bytes than this, and its
 # released value shows that anyway. Fewer would reveal magnitudes below the noise.
+# Streamed totals keep their stored size, which the time of their reading has shown already.
 MIN_PACKED_VALUE_BYTES = 5
 _MAX_RANGE_BYTES = MAX_TOTALS_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES
 
@@ -40,10 +43,8 @@ def needs_chunks(totals: Mapping[str, QueryTotals]) -> bool:
     return sum(map(len, totals.values())) > MAX_UNCHUNKED_BYTES
 
 
-def _pack_message(message: TotalsChunks, output: memoryview) -> TotalsChunks:
-    value_size_bytes = pack_values(message.data, output, MIN_PACKED_VALUE_BYTES)
-    data = output[: len(message.data) // VALUE_SIZE_BYTES * value_size_bytes]
-    return replace(message, data=data, value_size_bytes=value_size_bytes)
+def _is_streamed(totals: QueryTotals) -> bool:
+    return isinstance(totals, PackedTotals) and totals.is_streamed
 
 
 class TotalsSender:
@@ -117,29 +118,42 @@ class TotalsSender:
         digest = hashlib.sha256()
         buffer = allocate_buffer(CHUNK_SIZE_BYTES)
         for index in range(count_chunks(sum(map(len, self._totals.values())))):
-            digest.update(self._read_chunks(range(index, index + 1), buffer))
+            digest.update(unpack_segments(self._read_segments(range(index, index + 1)), buffer))
             await asyncio.sleep(0)  # The caller's other tasks keep running.
         return digest.hexdigest()
 
     async def _upload_totals(self, upload: TotalsUpload, timeout_seconds: float) -> None:
         content = _TotalsContent(sum(upload.sizes_bytes.values()), upload.reading_id.hex())
         idle_buffers: list[memoryview] = []  # New pages would cost more than the packing.
-        unpacking_buffer = allocate_buffer(_MAX_RANGE_BYTES)
+        unpacking_buffer, loop = allocate_buffer(_MAX_RANGE_BYTES), asyncio.get_running_loop()
+        # With one thread, not even a cancelled request shares `unpacking_buffer` with the next.
+        reader = ThreadPoolExecutor(1, "totals")
+        reads_files = any(map(_is_streamed, self._totals.values()))
 
-        async def send_range(chunks: range) -> list[int]:
-            message = TotalsChunks(
+        def build_message(chunks: range, buffer: memoryview) -> TotalsChunks:
+            segments = list(self._read_segments(chunks))
+            size_bytes = sum(segment.unpacked_size_bytes for segment in segments)
+            if upload.sha256 or not size_bytes or size_bytes % VALUE_SIZE_BYTES:
+                data, value_size_bytes = unpack_segments(segments, buffer), None
+            else:
+                is_streamed = all(_is_streamed(totals) for totals, _ in self._locate_chunks(chunks))
+                min_size_bytes = 1 if is_streamed else MIN_PACKED_VALUE_BYTES
+                data, value_size_bytes = _pack_segments(segments, min_size_bytes, unpacking_buffer, buffer)
+            return TotalsChunks(
                 reading_id=upload.reading_id,
                 size_bytes=content.size_bytes,
                 sha256=upload.sha256,
                 start=chunks.start,
-                data=self._read_chunks(chunks, unpacking_buffer),
+                data=data,
+                value_size_bytes=value_size_bytes or UNSET,
             )
-            has_whole_values = not (chunks.start * CHUNK_SIZE_BYTES | len(message.data)) % VALUE_SIZE_BYTES
+
+        async def send_range(chunks: range) -> list[int]:
             buffer = idle_buffers.pop() if idle_buffers else allocate_buffer(_MAX_RANGE_BYTES)
-            if has_whole_values and not upload.sha256:
-                message = _pack_message(message, buffer)
-            else:  # The next range overwrites `unpacking_buffer`.
-                message = replace(message, data=memoryview(bytes(message.data)))
+            if reads_files:
+                message = await loop.run_in_executor(reader, build_message, chunks, buffer)
+            else:
+                message = build_message(chunks, buffer)
             reply = await self._gate.call(UPLOAD_TOTALS, message, timeout_seconds)
             idle_buffers.append(buffer)
             return reply.indexes
@@ -148,19 +162,36 @@ class TotalsSender:
             count_chunks(content.size_bytes),
             MAX_RANGE_CHUNK_COUNT if upload.sha256 else MAX_TOTALS_RANGE_CHUNK_COUNT,
         )
-        await upload_chunks(content, send_range, timeout_seconds, window=window)
+        try:
+            await upload_chunks(content, send_range, timeout_seconds, window=window)
+        finally:
+            reader.shutdown(wait=False, cancel_futures=True)
 
-    def _read_chunks(self, chunks: range, buffer: memoryview) -> memoryview:
-        """Return `chunks` of the concatenated totals, in `buffer` unless one `bytes` object has them all."""
-        start, end, size_bytes = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES, 0
-        for data in self._totals.values():
-            if span := range(len(data))[max(start, 0) : max(end, 0)]:
-                output = buffer[size_bytes : (size_bytes := size_bytes + len(span))]
-                if isinstance(data, PackedTotals):
-                    data.unpack_range(span.start, output)
-                elif len(span) == end - start:
-                    return memoryview(data)[start:end]
-                else:
-                    output[:] = memoryview(data)[span.start : span.stop]
-            start, end = start - len(data), end - len(data)
-        return buffer[:size_bytes]
+    def _locate_chunks(self, chunks: range) -> Iterator[tuple[QueryTotals, range]]:
+        """Yield each query's totals that `chunks` of their concatenation overlap, with its own offsets."""
+        start, end = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES
+        for totals in self._totals.values():
+            if offsets := range(len(totals))[max(start, 0) : max(end, 0)]:
+                yield totals, offsets
+            start, end = start - len(totals), end - len(totals)
+
+    def _read_segments(self, chunks: range) -> Iterator[PackedValues]:
+        for totals, offsets in self._locate_chunks(chunks):
+            if isinstance(totals, PackedTotals):
+                yield from totals.read_range(offsets.start, offsets.stop)
+            else:
+                yield PackedValues(memoryview(totals)[offsets.start : offsets.stop], VALUE_SIZE_BYTES)
+
+
+def _pack_segments(
+    segments: list[PackedValues], min_size_bytes: int, unpacking_buffer: memoryview, output: memoryview
+) -> PackedValues:
+    """Return the concatenated values, each in at least `min_size_bytes`. The result may be in `output`."""
+    first = segments[0]
+    has_one_size = all(segment.value_size_bytes == first.value_size_bytes for segment in segments)
+    if has_one_size and min_size_bytes <= first.value_size_bytes < VALUE_SIZE_BYTES:
+        return first._replace(data=memoryview(b"".join(segment.data for segment in segments)))
+    is_unpacked = len(segments) == 1 and first.value_size_bytes == VALUE_SIZE_BYTES
+    values = first.data if is_unpacked else unpack_segments(segments, unpacking_buffer)
+    value_size_bytes = pack_values(values, output, min_size_bytes)
+    return PackedValues(output[: len(values) // VALUE_SIZE_BYTES * value_size_bytes], value_size_bytes)
