@@ -58,6 +58,8 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._is_established = self._is_closing = False
         self._read_size_bytes, self._low_water_bytes = READ_SIZE_BYTES, 1
         self._window_bytes = 2 * MAX_LOW_WATER_BYTES
+        # `_outgoing` keeps its largest size. A client has few connections, and each call releases the GIL.
+        self._write_size_bytes = _MAX_PLAINTEXT_BYTES if server_hostname is None else READ_SIZE_BYTES
 
     def expect_plaintext(self, size_bytes: int) -> None:
         """Declare that `protocol` waits for `size_bytes` more. At most one record beyond them is read."""
@@ -142,10 +144,10 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self.is_closing():
             view, records = memoryview(data), []
-            encrypt, take_record = self._codec.write, self._outgoing.read
-            for start in range(0, len(view), _MAX_PLAINTEXT_BYTES):
-                encrypt(view[start : start + _MAX_PLAINTEXT_BYTES])
-                records.append(take_record())
+            encrypt, take_records, size_bytes = self._codec.write, self._outgoing.read, self._write_size_bytes
+            while view:
+                view = view[encrypt(view[:size_bytes]) :]
+                records.append(take_records())
             self._tcp.writelines(records)
 
     def get_write_buffer_size(self) -> int:
