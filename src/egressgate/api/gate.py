@@ -26,11 +26,13 @@ from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.limits import MAX_INLINE_TOTALS_BYTES
+from egressgate.privacy.replay_record import MAX_READING_BYTES
 from egressgate.transport.rpc import Endpoint
 
 MAX_WAIT_SECONDS = 10.0
 
 RandomId = Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+_EncodedReading = Annotated[bytes, msgspec.Meta(max_length=MAX_READING_BYTES)]
 
 
 class PlanReply(Message, frozen=True, kw_only=True):
@@ -74,6 +76,8 @@ class ReleaseRequest(Message, frozen=True, kw_only=True):
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = MAX_WAIT_SECONDS
     # If set, it has the values for the keys of `totals`. NotFoundError if the leader needs and lacks them.
     upload: TotalsUpload | msgspec.UnsetType = msgspec.UNSET
+    # For the replay records: how each table was read. The main one is "". A replica of 0.6.0 refuses it.
+    readings: dict[str, _EncodedReading] | msgspec.UnsetType = msgspec.UNSET
 
     def __repr__(self) -> str:
         return f"ReleaseRequest(window={self.window}, queries={list(self.totals)})"

@@ -28,6 +28,8 @@ POLICY_VERSION_HEADER = "egressgate-policy-version"
 RELEASE_PATHS = (GET_PLAN.path, GET_POLICY.path, RELEASE.path)
 # In a reply to those paths: the leader admits nothing, because the witnesses have not confirmed its log.
 UNCHECKED_HEADER = "egressgate-unchecked"
+# In a reply to those paths, from log format 4 on: "1" if the log has a replay key, and otherwise "0".
+REPLAY_HEADER = "egressgate-replay"
 # In a release request: admit nothing if the window has any release.
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 # In a release request. Without them, a gate of 0.6.0 takes the releaser for an older one.
@@ -106,6 +108,7 @@ class PolicyVersionClient:
         self._log_size: str | None = None  # The last `LOG_SIZE_HEADER`.
         self._attempt_log_sizes: dict[bytes, str] = {}  # By attempt ID, the oldest first.
         self.is_leader_unchecked = True  # Until a reply shows otherwise.
+        self.is_replay_enabled: bool | None = None  # None until a reply shows that the log has format 4.
         self.requires_new_window = False
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
@@ -156,6 +159,7 @@ class PolicyVersionClient:
         is_success = response.status == HTTPStatus.OK
         if is_success and request.path in RELEASE_PATHS:
             self.is_leader_unchecked = UNCHECKED_HEADER in response.headers
+            self.is_replay_enabled = {"0": False, "1": True}.get(response.headers.get(REPLAY_HEADER, ""))
         if (version := parse_policy_version(response.headers)) is None:
             return response
         if is_success and self._first_stop_count is None:

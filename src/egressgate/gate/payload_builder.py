@@ -5,6 +5,7 @@ import contextlib
 import functools
 import hashlib
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import cast
 
 from egressgate import limits
@@ -15,14 +16,26 @@ from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
 from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.noise import Sampler, add_noise
-from egressgate.privacy.plan import VALUE_SIZE_BYTES
+from egressgate.privacy.gaussian import generate_seed
+from egressgate.privacy.noise import Sampler, add_noise, bind_seed
+from egressgate.privacy.plan import VALUE_SIZE_BYTES, decode_plan
+from egressgate.privacy.replay_record import ReplayRecord, encrypt_record
 
 # OpenDP draws this many in about 1 ms. For fewer, waking a worker thread costs more than it saves.
 _MAX_INLINE_VALUE_COUNT = 64
 
-# By query: the noised values of an upload or their stored file, and the charge for which they were drawn.
-UploadedPayloads = Mapping[str, tuple[Charge, memoryview | PayloadFile]]
+
+@dataclass(frozen=True, slots=True)
+class Draw:
+    """The noise of one attempt at one release. Only a replayable charge has a `seed`."""
+
+    charge: Charge
+    sampler: Sampler = field(repr=False)
+    seed: bytes = field(default=b"", repr=False)
+
+
+# By query: the noised values of an upload or their stored file, and their draw.
+UploadedPayloads = Mapping[str, tuple[Draw, memoryview | PayloadFile]]
 
 
 class MissingTotalsError(NotFoundError):
@@ -31,6 +44,13 @@ class MissingTotalsError(NotFoundError):
     def __init__(self, charges: dict[str, Charge]) -> None:
         super().__init__("the leader lacks chunks of the totals; nothing was charged")
         self.charges = charges
+
+
+def create_draw(charge: Charge, sampler: Sampler) -> Draw:
+    """A replayable charge ignores the configured `sampler`, because OpenDP's has no seed."""
+    if not charge.is_replayable:
+        return Draw(charge, sampler)
+    return Draw(charge, bind_seed(seed := generate_seed()), seed)
 
 
 def is_stored_as_file(ledger: SiteLedger, charge: Charge) -> bool:
@@ -83,14 +103,16 @@ class PayloadBuilder:
         self._log = log
         self._sampler = sampler
         self._request = request
+        self._readings = request.readings or {}
         self._uploaded = dict(uploaded)
-        self._payloads: dict[str, tuple[Charge, bytes | PayloadFile]] = {}
+        self._payloads: dict[str, tuple[Draw, bytes | PayloadFile]] = {}
         self._file_holds = contextlib.ExitStack()
 
     def count_record_bytes(self) -> int:
         """Return the most bytes that the payloads can add to a Raft record. A larger upload is a file."""
         sizes = [len(content) for _, content in self._uploaded.values() if isinstance(content, memoryview)]
         sizes += map(len, self._request.totals.values())
+        sizes += [max(map(len, self._readings.values()), default=0)] * len(self._request.totals)
         return sum(size for size in sizes if size <= limits.MAX_INLINE_TOTALS_BYTES)
 
     def require_totals(self, charges: Mapping[str, Charge]) -> None:
@@ -100,41 +122,57 @@ class PayloadBuilder:
         for query, charge in charges.items():
             require_totals_size(query, charge, uploaded_sizes.get(query, len(request.totals[query])))
         needed = {query: charge for query, charge in charges.items() if query in uploaded_sizes}
-        uploaded = {query: charge for query, (charge, _) in self._uploaded.items()}
+        uploaded = {query: draw.charge for query, (draw, _) in self._uploaded.items()}
         if not self.select_unbuilt(needed).items() <= uploaded.items():
             raise MissingTotalsError(needed)
 
     def select_unbuilt(self, charges: Mapping[str, Charge]) -> dict[str, Charge]:
-        built = {query: charge for query, (charge, _) in self._payloads.items()}
+        built = {query: draw.charge for query, (draw, _) in self._payloads.items()}
         return {query: charge for query, charge in charges.items() if built.get(query) != charge}
 
     def get_payload(self, query: str) -> bytes | PayloadFile:
         return self._payloads[query][1]
 
+    def build_replay_record(self, ledger: SiteLedger, query: str) -> bytes:
+        """Return the encrypted record of the payload of `query`. It is empty without a replay key."""
+        if ledger.replay_key is None:
+            return b""
+        reading = self._readings.get(decode_plan(ledger.plan or b"").get_query(query).table or "", b"")
+        return encrypt_record(ReplayRecord(self._payloads[query][0].seed, reading), ledger.replay_key)
+
     async def build_payloads(self, ledger: SiteLedger, charges: Mapping[str, Charge]) -> None:
         """Build all of them or none. A failure leaves files that no entry names, which are never sent."""
         file_queries = [query for query, charge in charges.items() if is_stored_as_file(ledger, charge)]
-        contents = await self._add_noise(charges)
+        upload = self._request.upload
+        draws = {
+            query: self._uploaded[query][0]
+            if upload and query in upload.sizes_bytes
+            else create_draw(charge, self._sampler)
+            for query, charge in charges.items()
+        }
+        contents = await self._add_noise(draws)
         files = await self._store_files({query: contents.pop(query) for query in file_queries})
         if files:
             await self._log.replicate_files(list(files.values()))
-        for query, charge in charges.items():
-            self._payloads[query] = charge, files.get(query) or bytes(cast(memoryview, contents[query]))
+        for query, draw in draws.items():
+            self._payloads[query] = draw, files.get(query) or bytes(cast(memoryview, contents[query]))
 
     def release_files(self) -> None:
         """Let the files be deleted, unless an entry names them."""
         self._file_holds.close()
 
-    async def _add_noise(self, charges: Mapping[str, Charge]) -> dict[str, memoryview | PayloadFile]:
+    async def _add_noise(self, draws: Mapping[str, Draw]) -> dict[str, memoryview | PayloadFile]:
         totals, upload = self._request.totals, self._request.upload
         uploaded = {
-            query: self._uploaded[query][1] for query in charges if upload and query in upload.sizes_bytes
+            query: self._uploaded[query][1] for query in draws if upload and query in upload.sizes_bytes
         }
-        inline_charges = {query: charge for query, charge in charges.items() if query not in uploaded}
+        inline_charges = {query: draw.charge for query, draw in draws.items() if query not in uploaded}
 
         def noise_inline_totals() -> dict[str, memoryview]:
             return {
-                query: memoryview(add_noise(self._sampler, totals[query], charge.grid_sigma, charge.encoding))
+                query: memoryview(
+                    add_noise(draws[query].sampler, totals[query], charge.grid_sigma, charge.encoding)
+                )
                 for query, charge in inline_charges.items()
             }
 

@@ -6,6 +6,7 @@ from egressgate.api import gate
 from egressgate.api.gate_files import READ_RELEASE_CHUNKS, ReleaseChunksRequest
 from egressgate.api.log import JOURNAL_VERSION_HEADER, Leaves, LeavesRequest
 from egressgate.api.payloads import Chunks
+from egressgate.api.replay import READ_REPLAY_RECORDS, RecordsRequest, ReplayRecords
 from egressgate.errors import FormatError, NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.gate.periods import GateLog
 from egressgate.limits import MAX_RANGE_CHUNK_COUNT
@@ -23,7 +24,14 @@ READER_ROLES = ("auditor", "owner")
 
 _ENDPOINT_PATHS = {
     each.path
-    for each in (gate.READ_HEAD, gate.READ_LEAVES, gate.READ_RECEIPTS, gate.READ_JOURNAL, READ_RELEASE_CHUNKS)
+    for each in (
+        gate.READ_HEAD,
+        gate.READ_LEAVES,
+        gate.READ_RECEIPTS,
+        gate.READ_JOURNAL,
+        READ_RELEASE_CHUNKS,
+        READ_REPLAY_RECORDS,
+    )
 }
 _RAW_PREFIXES = ("/checkpoint", "/tile/", "/logs/")
 _PATH_PATTERN = re.compile(r"(?:/logs/(0|[1-9][0-9]{0,2}))?/(checkpoint|tile/.*)")
@@ -46,6 +54,7 @@ class ReadEndpoints:
         router.add_endpoint(gate.READ_RECEIPTS, self._read_receipts, READER_ROLES)
         router.add_endpoint(gate.READ_JOURNAL, self._read_journal, READER_ROLES)
         router.add_endpoint(READ_RELEASE_CHUNKS, self._read_chunks, (*READER_ROLES, "releaser"))
+        router.add_endpoint(READ_REPLAY_RECORDS, self._read_replay_records, ("auditor",))
         for prefix in _RAW_PREFIXES:
             router.add_raw("GET", prefix, self._read_tiled_log, READER_ROLES)
 
@@ -87,6 +96,23 @@ class ReadEndpoints:
         if log.is_payload_lost(generation, index):
             raise NotFoundError(f"the payload of entry {index} of generation {generation} is lost")
         return Chunks(data=await log.read_chunks(files[0], range(message.start, message.end)))
+
+    async def _read_replay_records(self, message: RecordsRequest, _: Request) -> ReplayRecords:
+        log, generation, last_index = self._log, message.generation, max(message.indexes, default=-1)
+        log.check_serving()
+        if generation > log.store.generation or last_index >= log.store.get_head(generation).witnessed_size:
+            if generation >= log.store.generation:
+                raise UnavailableError(
+                    f"this replica has no witnessed entry {last_index} of generation {generation}"
+                )
+            await log.confirm_leadership()  # The gate has lost the entry, unless only this replica lacks it.
+        size = log.store.get_head(generation).witnessed_size
+        return ReplayRecords(
+            records=[
+                log.store.read_replay_record(generation, index) if index < size else b""
+                for index in message.indexes
+            ]
+        )
 
     async def _read_receipts(self, message: gate.ReceiptsRequest, _: Request) -> gate.Receipts:
         self._log.check_serving()

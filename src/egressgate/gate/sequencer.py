@@ -28,6 +28,7 @@ from egressgate.gate.stop import (
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.admission import admit_queries
 from egressgate.ledger.cadence import compute_first_window
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import Leaf
@@ -235,7 +236,13 @@ class Sequencer:
             await builder.build_payloads(draft.state, unbuilt)
         finally:
             self.is_waiting_for_noise = False
-        leaves = [self._build_leaf(draft, submission, query, charge) for query, charge in charges.items()]
+        records = {query: builder.build_replay_record(draft.state, query) for query in charges}
+        leaves = [
+            self._build_leaf(draft, submission, query, charges[query], records[query]) for query in charges
+        ]
+        draft.replay_records.update(
+            (index, record) for index, record in enumerate(records.values(), draft.state.size) if record
+        )
         draft.add_leaves(leaves, request.attempt_id)
         return True
 
@@ -256,11 +263,12 @@ class Sequencer:
             self._end_file_task(submission)
 
     def _build_leaf(
-        self, draft: Draft[SiteLedger], submission: _Submission, query: str, charge: Charge
+        self, draft: Draft[SiteLedger], submission: _Submission, query: str, charge: Charge, record: bytes
     ) -> Leaf:
         entry = _build_entry(submission.request, query, charge, draft.time_seconds)
         if draft.state.supports_feature(LogFeature.REPLAY):
-            entry = replace(entry, replay_sha256=self._log.environment.random.randbytes(32).hex())
+            digest = compute_digest(record) if record else self._log.environment.random.randbytes(32).hex()
+            entry = replace(entry, replay_sha256=digest)
         payload = submission.builder.get_payload(query)
         return (
             entry.build_file_leaf(payload) if isinstance(payload, PayloadFile) else entry.build_leaf(payload)

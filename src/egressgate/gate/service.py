@@ -18,6 +18,7 @@ from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
     POLICY_VERSION_HEADER,
     RELEASE_PATHS,
+    REPLAY_HEADER,
     UNCHECKED_HEADER,
     is_format_3_releaser,
     parse_log_size,
@@ -228,6 +229,8 @@ class GateService:
                 headers[LOG_SIZE_HEADER] = f"{self.log.store.generation},{self.log.store.head.size}"
             else:
                 headers[UNCHECKED_HEADER] = "1"
+            if (ledger := self.log.store.state).supports_feature(LogFeature.REPLAY):
+                headers[REPLAY_HEADER] = "0" if ledger.replay_key is None else "1"
         return msgspec.structs.replace(response, headers=headers)
 
     async def prepare_shutdown(self) -> None:

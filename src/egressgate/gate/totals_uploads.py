@@ -21,6 +21,7 @@ from egressgate.api.gate_files import MissingTotals, TotalsChunks
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.gate.payload_builder import (
     UploadedPayloads,
+    create_draw,
     is_stored_as_file,
     require_totals_size,
     store_files,
@@ -102,8 +103,11 @@ class _Upload:
         self.storage_task: asyncio.Task[None] | None = None
         self.push_task: asyncio.Task[None] | None = None
         self.changes = ChangeSignal()  # Notified when blocks have their noise.
+        self.draws = {query: create_draw(charge, sampler) for query, charge in charges.items()}
         self.payloads = {
-            query: NoisedPayload(sampler, charge.value_count, charge.grid_sigma, charge.encoding)
+            query: NoisedPayload(
+                self.draws[query].sampler, charge.value_count, charge.grid_sigma, charge.encoding
+            )
             for query, charge in charges.items()
         }
         self._blocks = [
@@ -241,7 +245,7 @@ class TotalsUploads:
             self.discard_upload(request.upload.reading_id)
             return {}
         contents = {query: payload.get_content() for query, payload in upload.payloads.items()} | upload.files
-        return {query: (upload.charges[query], content) for query, content in contents.items()}
+        return {query: (upload.draws[query], content) for query, content in contents.items()}
 
     def discard_upload(self, reading_id: bytes) -> None:
         """Its files are deleted like any others that no entry names."""

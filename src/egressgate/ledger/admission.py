@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 from collections.abc import Sequence
+from dataclasses import replace
 
 from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.schedule import Charge
@@ -16,6 +17,15 @@ def admit_queries(
 
     `queries` are in plan order. The first one that exceeds a cap ends the run.
     """
+    charges, refusals = _compute_charges(ledger, window, queries, time_seconds)
+    if ledger.replay_key is not None:
+        charges = {query: replace(charge, is_replayable=True) for query, charge in charges.items()}
+    return charges, refusals
+
+
+def _compute_charges(
+    ledger: SiteLedger, window: datetime.date, queries: Sequence[str], time_seconds: int
+) -> tuple[dict[str, Charge], dict[str, str]]:
     with contextlib.suppress(VerificationError):  # Usually all are admitted, which one pass shows.
         all_charges, _ = ledger.verify_admissions(window, queries, time_seconds)
         return dict(zip(queries, all_charges, strict=True)), {}

@@ -22,6 +22,7 @@ class Charge:
     value_count: int
     encoding: Encoding
     cadence: Cadence
+    is_replayable: bool = False  # Set by `admit_queries`. The noise must then come from a recorded seed.
 
 
 @dataclass(frozen=True, slots=True)

@@ -103,6 +103,11 @@ def create_seeded_source(_value_count: int, grid_sigma: int) -> NoiseSource:
     return functools.partial(fill_noise_block, generate_seed(), grid_sigma)
 
 
+def bind_seed(seed: bytes) -> Sampler:
+    """Return the seeded sampler of one payload. A second payload would get the same noise."""
+    return lambda _value_count, grid_sigma: functools.partial(fill_noise_block, seed, grid_sigma)
+
+
 def create_opendp_source(_value_count: int, grid_sigma: int) -> NoiseSource:
     """OpenDP's generator cannot be seeded, and does not repeat after a fork."""
 

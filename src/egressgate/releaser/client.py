@@ -172,11 +172,17 @@ class ReleaseClient(TotalsSubmitter):
             options = dataclasses.replace(self._read_options, streams_summed_totals=True)
             totals = await calls.close_if_cancelled(
                 compute_totals_in_thread(
-                    due_plan, files, planned_names, options=options, approved_plan=encoded_plan
+                    due_plan,
+                    files,
+                    planned_names,
+                    options=options,
+                    approved_plan=encoded_plan,
+                    is_replay_enabled=self.is_replay_enabled,
                 )
             )
             payloads = {**totals.payloads, **dropped}
             request = build_request(encoded_plan, payloads, window, base_version, wait_for, attempt_id)
+            request = self._add_readings(request, totals.readings)
             if ledger is not None:
                 await self._record_files(ledger, request, files.entries)
             deadline = loop.time() + remaining_seconds

@@ -16,6 +16,7 @@ from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.checksums import verify_while_reading
 from egressgate.releaser.sources.files import FileListing, Location, find_outcome_files
+from egressgate.releaser.sources.listing_digest import compute_listing_digest
 from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.stores.local_store import LOCAL_STORE
 from egressgate.releaser.stores.store import FileEntry, convert_file_errors
@@ -32,6 +33,7 @@ class UnitRegister(NamedTuple):
     """Holds 63 bits of each label's spelling hash, whose key the writer of the rows does not know."""
 
     hash_set: bytes
+    sha256: str | None = None  # Of its files.
 
     def skip_other_units(self, batch: EncodedBatch) -> EncodedBatch:
         hashes, statuses = batch.units.spelling_hashes, batch.units.get_statuses()
@@ -96,7 +98,8 @@ def _read_register(
         causes.add_anomalies(batch_anomalies, path)
     if not any(hashes):
         raise InputError("unit_register lists no unit, so every query would hold only noise; export it again")
-    return UnitRegister(build_hash_set(b"".join(hashes)))
+    digest = compute_listing_digest(files, files.checksums, [outcome_layout.unit_column], cancellation)
+    return UnitRegister(build_hash_set(b"".join(hashes)), digest)
 
 
 def _get_usable_hashes(units: Units) -> bytes:

@@ -8,6 +8,7 @@ import msgspec
 
 from egressgate.releaser.causes import Cause
 from egressgate.releaser.packed_totals import QueryTotals
+from egressgate.releaser.readings import TableReading
 
 
 class RowStatus(IntEnum):
@@ -114,3 +115,5 @@ class ReadTotals:
 
     payloads: Mapping[str, QueryTotals] = field(repr=False)
     diagnostics: Diagnostics = field(repr=False)
+    # By table; the main one is "". It is empty unless the caller asked for a description.
+    readings: Mapping[str, TableReading] = field(default_factory=dict, repr=False)

@@ -5,8 +5,9 @@ import datetime
 import threading
 import zlib
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
+from dataclasses import replace
 from itertools import chain, count, islice
 
 import msgspec
@@ -26,6 +27,7 @@ from egressgate.releaser.options import (
 from egressgate.releaser.readers.cell_reader import CellReader
 from egressgate.releaser.readers.repeated_rows import refuse_repeated_rows
 from egressgate.releaser.readers.segments import list_segments, read_segments, refuse_summed_parts
+from egressgate.releaser.readings import KERNEL_VERSION, ReadingSettings, TableReading
 from egressgate.releaser.register import UNREGISTERED_STATUS, UnitRegister, load_register
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, ReadTotals, RowStatus, Totals
 from egressgate.releaser.schema_checks import (
@@ -46,6 +48,7 @@ from egressgate.releaser.sources.files import (
     convert_file_errors,
     find_outcome_files,
 )
+from egressgate.releaser.sources.listing_digest import compute_listing_digest
 from egressgate.releaser.stores.concurrency import check_cancellation
 from egressgate.releaser.summed_tables import read_summed_table, unpack_totals
 from egressgate.releaser.sums.batches import EncodedBatch
@@ -60,6 +63,8 @@ from egressgate.releaser.sums.resources import (
 )
 from egressgate.releaser.sums.units import NestedUnitTracker, find_mixed_format_units
 from egressgate.releaser.wide_passes import WideTable, index_units, sum_wide_rows
+
+RowSelector = Callable[[EncodedBatch], EncodedBatch]
 
 _TABLE_COUNT_FIELDS = (
     "file_count",
@@ -124,6 +129,8 @@ async def compute_totals_in_thread(
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
     approved_plan: bytes | None = None,
+    is_replay_enabled: bool | None = None,
+    select_rows: RowSelector | None = None,
 ) -> ReadTotals:
     """Run `compute_file_totals` off the event loop. If this is cancelled, reading stops at the next batch."""
     cancellation = threading.Event()
@@ -137,6 +144,8 @@ async def compute_totals_in_thread(
             cancellation,
             options=options,
             approved_plan=approved_plan,
+            is_replay_enabled=is_replay_enabled,
+            select_rows=select_rows,
         )
     finally:
         cancellation.set()
@@ -151,10 +160,14 @@ def compute_file_totals(
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
     approved_plan: bytes | None = None,
+    is_replay_enabled: bool | None = None,
+    select_rows: RowSelector | None = None,
 ) -> ReadTotals:
     """Like `compute_totals`, for files that are already listed. Each query reads its own table.
 
     If `encoded_plan` has only the queries that are due, `approved_plan` is the plan with all of them.
+    Unless `is_replay_enabled` is None, the result has `readings`. No file is hashed unless it is true.
+    `select_rows` skips further rows of each table that is not summed, after all checks of the input.
     """
     options = options.fit_memory_limit(decode_plan(approved_plan or encoded_plan))
     layout = compile_layout(encoded_plan, selected_names := frozenset(query_names), options)
@@ -188,6 +201,7 @@ def compute_file_totals(
             options,
             register,
             causes,
+            select_rows,
         )
         if table in row_tables
         else read_summed_table(
@@ -203,7 +217,44 @@ def compute_file_totals(
     # The readers have reported any damaged schema by now.
     if options.is_unattended and not options.has_ambiguous_rows:
         check_vector_types(files, whole_plan, row_queries, options.has_valid_rows)
-    return _merge_totals(totals_by_table, plan, layout.queries, files, options, causes)
+    totals = _merge_totals(totals_by_table, plan, layout.queries, files, options, causes)
+    if is_replay_enabled is None:
+        return totals
+    readings = {
+        table or "": _describe_reading(
+            encoded_plan, table, table_files, options, register, is_replay_enabled, cancellation
+        )
+        for table, table_files in files_by_table.items()
+    }
+    return replace(totals, readings=readings)
+
+
+def _describe_reading(
+    encoded_plan: bytes,
+    table: str | None,
+    files: FileListing,
+    options: ReadOptions,
+    register: UnitRegister | None,
+    hashes_files: bool,
+    cancellation: threading.Event | None,
+) -> TableReading:
+    summed_tables = options.summed_tables if options.is_summed(table) else None
+    read_files = [file for file in files if not summed_tables or file.format == "egsum"]
+    column_names = compile_layout(_encode_table_plan(encoded_plan, table), frozenset(), options).column_names
+    return TableReading(
+        kernel_version=KERNEL_VERSION,
+        settings=ReadingSettings.from_options(options),
+        files_sha256=compute_listing_digest(
+            read_files,
+            files.checksums,
+            () if summed_tables else column_names,
+            cancellation,
+            hashes_files=hashes_files,
+        ),
+        has_register=options.unit_register is not None,
+        register_sha256=register.sha256 if register and not summed_tables else None,
+        accumulator_key=summed_tables.accumulator_key if summed_tables else None,
+    )
 
 
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:
@@ -259,6 +310,7 @@ def _compute_table_totals(
     options: ReadOptions,
     register: UnitRegister | None,
     causes: CauseCounter,
+    select_rows: RowSelector | None,
 ) -> ReadTotals:
     """`encoded_plan` has only the queries of one table, and `files` only its files."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
@@ -294,7 +346,7 @@ def _compute_table_totals(
                     counts.add_batch(batch, sources)
                     if not anomalies:
                         nested_units.add_units(batch.units, sources[0][0].format == "csv")
-                yield batch
+                yield select_rows(batch) if select_rows else batch
 
     def read_units() -> Iterator[EncodedBatch]:
         unit_segments = list_segments(files, compile_unit_layout(layout.unit_column, options))
@@ -343,7 +395,8 @@ def _compute_table_totals(
             refuse_repeated_rows(files, layout, cancellation)
     causes.add_anomalies(nested_units.list_anomalies())
     query_diagnostics = {query.name: sums.results[query.name][1] for query in layout.queries}
-    causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
+    if select_rows is None:
+        causes.add_anomalies(_list_table_anomalies(layout, sums, query_diagnostics))
     return ReadTotals(
         payloads={query.name: sums.results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(

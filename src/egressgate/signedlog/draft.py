@@ -17,6 +17,7 @@ class Draft(Generic[State]):
         self.state = base_state.copy_state()  # With this draft's leaves applied.
         self.leaves: list[Leaf] = []
         self.attempt_ids: list[bytes] = []
+        self.replay_records: dict[int, bytes] = {}  # By the index of their release.
         self.hashes: list[bytes] = []  # The subtree hashes that each leaf completed, in order.
         self.indexes: dict[str, int] = {}  # By lookup key.
         self.agreed_time_seconds = time_seconds  # None while the clocks disagree or are unreachable.

@@ -44,7 +44,7 @@ class LogFileIndex:
     def add_record(self, record: AppendLeaves) -> int:
         """Index the leaves of an applied record, and return how many have files."""
         rows = [
-            LeafFiles(record.generation, index, tuple(files), is_refilled=type(record) is not AppendLeaves)
+            LeafFiles(record.generation, index, tuple(files), is_refilled=record.is_refilled)
             for index, leaf in enumerate(record.leaves, record.start)
             if (files := self._state_type.list_files(leaf))
         ]
@@ -70,7 +70,7 @@ class LogFileIndex:
     def list_record_files(self, data: bytes, *, includes_refills: bool) -> list[PayloadFile]:
         try:
             record = decode_record(data)
-            if isinstance(record, AppendLeaves) and (includes_refills or type(record) is AppendLeaves):
+            if isinstance(record, AppendLeaves) and (includes_refills or not record.is_refilled):
                 return [file for leaf in record.leaves for file in self._state_type.list_files(leaf)]
         except EgressGateError:  # Applying the record reports the error.
             pass

@@ -1,6 +1,7 @@
 """The Raft records of a signed log. Only `AppendLeaves` and its subclasses add leaves to a tree."""
 
 from collections.abc import Callable
+from typing import ClassVar
 
 import msgspec
 
@@ -14,6 +15,8 @@ STOP_SETTING = "stop/1"
 class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="append/1"):
     """Leaves that commit together or not at all, on condition that the log still has `start` leaves."""
 
+    is_refilled: ClassVar[bool] = False
+
     generation: int
     start: int
     leaves: list[Leaf]
@@ -22,6 +25,12 @@ class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="append/1")
 
 class RefillLeaves(AppendLeaves, frozen=True, array_like=True, tag="refill/1"):
     """Leaves from a mirror, which commit without their files."""
+
+    is_refilled = True
+
+
+class AppendReplayableLeaves(AppendLeaves, frozen=True, array_like=True, tag="append-replayable/1"):
+    replay_records: dict[int, bytes]  # Encrypted, by the index of their release. They stay in the site.
 
 
 class StoreCheckpoint(msgspec.Struct, frozen=True, array_like=True, tag="checkpoint/1"):
@@ -39,6 +48,8 @@ class StoreReceipt(msgspec.Struct, frozen=True, array_like=True, tag="receipt/1"
 
 class ExtendEndedLog(AppendLeaves, frozen=True, array_like=True, tag="extend-ended/1"):
     """One page of the mirror of an ended `generation`. `leaves` omits those that the log already has."""
+
+    is_refilled = True
 
     checkpoint: StoreCheckpoint
     receipts: list[StoreReceipt]
@@ -68,6 +79,7 @@ class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"
 
 Record = (
     AppendLeaves
+    | AppendReplayableLeaves
     | RefillLeaves
     | ExtendEndedLog
     | DiscardLeaves

@@ -27,7 +27,7 @@ from egressgate.signedlog.key_check import KeyCheck
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.outbound import Outbound
-from egressgate.signedlog.records import AppendLeaves, Record, RefillLeaves
+from egressgate.signedlog.records import AppendLeaves, AppendReplayableLeaves, Record, RefillLeaves
 from egressgate.signedlog.relay import RelayClient, RelayServer
 from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
 from egressgate.signedlog.roster_check import ConnectionCheck
@@ -157,12 +157,15 @@ class LogReplica(Generic[State]):
         """Commit the draft's leaves as one record, on condition that the log is still its base state."""
         generation = draft.state.chain.roster.generation
         omits_files = is_refill and any(map(draft.state.list_files, draft.leaves))
-        record_type = RefillLeaves if omits_files else AppendLeaves
+        fields = generation, draft.base_state.size, draft.leaves, draft.attempt_ids
+        record = (
+            AppendReplayableLeaves(*fields, draft.replay_records)
+            if draft.replay_records
+            else (RefillLeaves if omits_files else AppendLeaves)(*fields)
+        )
         self.store.proposed_draft = draft
         try:
-            await self.commit_record(
-                record_type(generation, draft.base_state.size, draft.leaves, draft.attempt_ids)
-            )
+            await self.commit_record(record)
         finally:
             self.store.proposed_draft = None
 

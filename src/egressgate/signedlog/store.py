@@ -19,6 +19,7 @@ from egressgate.signedlog.leaf_index import LeafIndex
 from egressgate.signedlog.records import (
     STOP_SETTING,
     AppendLeaves,
+    AppendReplayableLeaves,
     DiscardLeaves,
     ExtendEndedLog,
     StoreCheckpoint,
@@ -357,6 +358,11 @@ class LogStore(Generic[State]):
         """Return a committed leaf and its attempt ID."""
         record = self._read_append_record(generation, index)
         return record.leaves[index - record.start], record.attempt_ids[index - record.start]
+
+    def read_replay_record(self, generation: int, index: int) -> bytes:
+        """Return the encrypted record of a committed leaf. It is empty without one, as after a refill."""
+        record = self._read_append_record(generation, index)
+        return record.replay_records.get(index, b"") if isinstance(record, AppendReplayableLeaves) else b""
 
     def read_leaves(
         self, generation: int, start: int, end: int, max_size_bytes: int = PAGE_SIZE_BYTES

@@ -17,7 +17,7 @@ from egressgate.ledger.commands import Pause, Withdraw
 from egressgate.ledger.roster import Replica
 from egressgate.owner.recovery import build_next_roster
 from egressgate.releaser import client
-from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.results import Diagnostics, ReadTotals
 from egressgate.releaser.sending import totals_sender
 from egressgate.releaser.sending.roster_confirmation import verify_roster_proof
 from egressgate.releaser.sources.files import find_outcome_files
@@ -176,10 +176,10 @@ async def test_concurrent_releases_share_one_proof(site: SimulatedSite) -> None:
 
 
 async def release_file(site: SimulatedSite, directory: Path, read_seconds: float) -> list[str]:
-    async def compute_totals(*_, **__) -> Totals:
+    async def compute_totals(*_, **__) -> ReadTotals:
         await asyncio.sleep(read_seconds)
         site.sent_paths.append("end of reading")
-        return Totals(site.build_request().totals, Diagnostics(0, 0, 0, {}))
+        return ReadTotals(site.build_request().totals, Diagnostics(0, 0, 0, {}))
 
     (path := directory / "outcomes.csv").write_text(CSV)
     find_files = AsyncMock(return_value=find_outcome_files(path))  # Virtual time has no threads.

@@ -531,7 +531,13 @@ class Scheduler:
             MIN_MEMORY_LIMIT_MIB, self._read_options.memory_limit_mib - _count_held_mib(held_days)
         )
         options = replace(self._read_options, memory_limit_mib=limit_mib)
-        totals = await compute_totals_in_thread(due_plan, files, options=options, approved_plan=encoded_plan)
+        totals = await compute_totals_in_thread(
+            due_plan,
+            files,
+            options=options,
+            approved_plan=encoded_plan,
+            is_replay_enabled=client.is_replay_enabled,
+        )
         read_seconds = asyncio.get_running_loop().time() - start_seconds
         self._report_diagnostics(window, totals.diagnostics, warnings)
         # The record precedes the request, which can take effect without a reply, even after later readings.
@@ -585,6 +591,7 @@ class Scheduler:
             wait_for="logged",
             attempt_id=day.reading.attempt_id,
             downloads_values=False,
+            readings=day.totals.readings,
         )
         duplicate_flags = {item.duplicate for item in report.releases if item.index is not None}
         if len(duplicate_flags) > 1:

@@ -100,6 +100,11 @@ class GateConnection:
             raise RuntimeError("ReleaseClient must be used inside `async with`")
         return self._gate
 
+    @property
+    def is_replay_enabled(self) -> bool | None:
+        """As of the gate's last reply. None unless that has shown a log format with replay records."""
+        return self._versions.is_replay_enabled
+
     def require_new_windows(self) -> None:
         """Make the gate refuse this connection's further queries for any window that has a release."""
         self._versions.requires_new_window = True

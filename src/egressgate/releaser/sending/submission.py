@@ -22,6 +22,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.erasure import ERASED_REASON
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.packed_totals import QueryTotals
+from egressgate.releaser.readings import TableReading, encode_readings
 from egressgate.releaser.reports import DECLINED_REASON, Release, ReleaseReport
 from egressgate.releaser.sending.file_values import add_file_values
 from egressgate.releaser.sending.gate_connection import DEFAULT_TIMEOUT_SECONDS, GateConnection, require_plan
@@ -78,18 +79,26 @@ class TotalsSubmitter(GateConnection):
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         attempt_id: bytes | None = None,
         downloads_values: bool = True,
+        readings: Mapping[str, TableReading] | None = None,
     ) -> ReleaseReport:
         """Release `Totals.payloads` that were computed for `encoded_plan`.
 
         The gate trusts that they are clipped. Raises ConflictError if the plan is no longer the approved one.
         A release that a request with another `attempt_id` made is a duplicate.
         Without `downloads_values`, a payload file's `values` are None. As a list, each takes 32 bytes.
+        `readings` is for `releaser serve`. Without it, no replay of the release has the status "identical".
         """
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         request = build_request(
             encoded_plan, payloads, window, base_version, wait_for, attempt_id or self.create_attempt_id()
         )
+        request = self._add_readings(request, readings or {})
         return await self._submit_request(request, payloads, encoded_plan, deadline, downloads_values)
+
+    def _add_readings(self, request: ReleaseRequest, readings: Mapping[str, TableReading]) -> ReleaseRequest:
+        """They are also sent without a replay key, because the owner may set one before the commit."""
+        encoded_readings = encode_readings(readings, bool(self.is_replay_enabled))
+        return msgspec.structs.replace(request, readings=encoded_readings or msgspec.UNSET)
 
     async def fetch_release_time(
         self, ledger: SiteLedger, window: datetime.date, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

@@ -82,14 +82,16 @@ def count_hashing_threads() -> int:
     return min(len(os.sched_getaffinity(0)), _MAX_LOCAL_THREAD_COUNT)
 
 
-def compute_sha256_digests(store: Store, entries: Sequence[FileEntry]) -> list[str]:
+def compute_sha256_digests(
+    store: Store, entries: Sequence[FileEntry], cancellation: threading.Event | None = None
+) -> list[str]:
     def hash_file(index: int, reader: _BlockReader) -> None:
         digests[index] = reader.finish_digest(
             entries[index], RunningDigest("sha256", entries[index].size_bytes)
         )
 
     digests = [""] * len(entries)
-    _read_files([(store, entry) for entry in entries], hash_file)
+    _read_files([(store, entry) for entry in entries], hash_file, cancellation)
     return digests
 
 
