@@ -10,6 +10,7 @@ from egressgate.gate.restore_wait import require_settled_restore
 from egressgate.gate.totals_uploads import TotalsUploads
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.admission import admit_queries
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge
 
 
@@ -29,6 +30,8 @@ def _predict_charges(log: GateLog, request: PreparationRequest) -> dict[str, Cha
     ledger = log.store.state.advance_time(send_seconds := now_seconds + round(request.lead_seconds))
     schedule = ledger.get_schedule()
     if schedule is None or schedule.plan_sha256 != request.plan_sha256 or get_pending_stop(log) is not None:
+        return {}
+    if request.window > convert_to_date(send_seconds):
         return {}
     queries = [query for query in schedule.charges if query in request.upload.sizes_bytes]
     withdrawn = WithdrawalIndex(log).find_refusals(ledger.plan, request.window, queries, now_seconds)

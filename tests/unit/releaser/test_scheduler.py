@@ -134,10 +134,10 @@ def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) ->
 def test_catch_up_holds_only_the_totals_that_fit_the_memory_limit(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def compute_wide_totals(*arguments: Any, options: ReadOptions, **keywords: Any) -> Totals:
+    async def compute_wide_totals(*arguments: Any, options: ReadOptions, **keywords: Any) -> ReadTotals:
         limits_mib.append(options.memory_limit_mib)
         totals = await compute_totals_in_thread(*arguments, options=options, **keywords)
-        return Totals(totals.payloads | {"padding": bytes(100 * 2**20)}, totals.diagnostics)
+        return ReadTotals(totals.payloads | {"padding": bytes(100 * 2**20)}, totals.diagnostics)
 
     async def submit_without_padding(scheduler: Scheduler, client: ReleaseClient, day: Any) -> Any:
         del day.totals.payloads["padding"]
