@@ -89,10 +89,11 @@ class ChunkPush:
             for read_prefix in readers:
                 offset, is_pending = 0, True
                 while is_pending and self._node.is_leader:
-                    end = offset + chunk_count * CHUNK_SIZE_BYTES
-                    await changes.wait_until(functools.partial(_has_prefix, read_prefix, end))
+                    min_end = offset + -(-chunk_count // 2) * CHUNK_SIZE_BYTES
+                    await changes.wait_until(functools.partial(_has_prefix, read_prefix, min_end))
                     (prefix, is_complete), is_last = read_prefix(), readers[-1]()[1]
-                    data = prefix[offset:end]
+                    data = prefix[offset : offset + chunk_count * CHUNK_SIZE_BYTES]
+                    data = data if is_complete else data[: len(data) - len(data) % CHUNK_SIZE_BYTES]
                     start_time, request = loop.time(), msgspec.msgpack.encode(_PushRequest(data))
                     await self._peers.call_bulk(member_id, request, PEER_TIMEOUT_SECONDS)
                     if is_last:
@@ -131,6 +132,6 @@ class ChunkPush:
 
 
 def _has_prefix(read_prefix: ReadPrefix, size_bytes: int) -> bool:
-    """A request waits until it is full, because each costs both ends as much as several chunks."""
+    """A request waits until it is half full, because each costs both ends as much as several chunks."""
     prefix, is_complete = read_prefix()
     return is_complete or len(prefix) >= size_bytes

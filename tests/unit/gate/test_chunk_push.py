@@ -59,7 +59,7 @@ async def test_chunks_of_an_abandoned_draw_enter_no_file_and_expire(site):
     upload.totals[1:] += 7
     await send_slowly(upload, upload.chunk_count)
     await require_release(upload)
-    assert list_kept_bytes(site) == [16 * CHUNK_SIZE_BYTES] * 2
+    assert list_kept_bytes(site) == [12 * CHUNK_SIZE_BYTES] * 2  # The rest was under half a request.
     await asyncio.sleep(MAX_CALL_SECONDS)
     assert list_kept_bytes(site) == [0, 0]
 
@@ -69,7 +69,7 @@ async def test_follower_pulls_what_it_could_not_keep(site):
     with mock.patch.object(chunk_push, "MAX_KEPT_BYTES", PAYLOAD_SIZE_BYTES // 2):
         await (upload := ManualUpload(site)).open()
         await send_slowly(upload, upload.chunk_count)
-        assert list_kept_bytes(site) == [PAYLOAD_SIZE_BYTES // 2] * 2
+        assert list_kept_bytes(site) == [12 * CHUNK_SIZE_BYTES] * 2  # It discards whole requests.
         assert await require_release(upload) > 0
 
 
