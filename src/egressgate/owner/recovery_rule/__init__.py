@@ -1,0 +1,1 @@
+"""Decides, without I/O or a clock, how a gate recovers and at what cost (journal/recovery-rule.md)."""

@@ -1,0 +1,308 @@
+"""The one rule of a recovery: any source can veto continuation, and only signed commands carry over."""
+
+import collections
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from egressgate.api.witness import build_listed_head, is_listed_head
+from egressgate.errors import InputError
+from egressgate.ledger.abandoned_branches import map_final_heads
+from egressgate.ledger.commands import BranchCharge, Forfeit, SetBudget, StartSuccessor, Withdraw
+from egressgate.ledger.forfeit import (
+    build_charged_period,
+    build_forfeited_period,
+    compute_earlier_rho,
+    continues_receipted_period,
+)
+from egressgate.ledger.log_state import compute_payload_digest
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
+from egressgate.owner.recovery_rule.cost import build_bounded_forfeit
+from egressgate.owner.recovery_rule.statements import (
+    LogRelation,
+    RecoveryFacts,
+    SourceKind,
+    SourceStatus,
+    StatedHead,
+)
+from egressgate.tlog.merkle import EMPTY_ROOT
+
+# Every site has these, so a missing statement is silence.
+REQUIRED_SOURCES = frozenset(
+    {SourceKind.WITNESSES, SourceKind.SHARD, SourceKind.ARCHIVE, SourceKind.MODEL_LOG}
+)
+
+
+class FullForfeitReason(enum.Enum):
+    """Why the evidence does not bound the lost spend."""
+
+    SKIPPED_SOURCE = "skipped-source"  # This includes a witness quorum that has not answered.
+    FORK = "fork"
+    BEYOND_DECLARED_END = "beyond-declared-end"
+    LOST_COMMAND = "lost-command"
+    LOST_ROSTER = "lost-roster"
+    STALE_ARCHIVE = "stale-archive"
+    UNPROVEN_POLICY = "unproven-policy"  # No period is proven, or a command follows the proven prefix.
+    PENDING_CHANGE = "pending-change"
+    FORFEITED_PERIOD = "forfeited-period"  # A forfeit with an amount would reopen it.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class WaitDecision:
+    silent_sources: frozenset[SourceKind]
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ContinueDecision:
+    is_stopped: bool
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class SuccessorDecision:
+    """Both amounts assume that the successor's first period opens on the day of the decision."""
+
+    ended_generation: int
+    declared_end: TreeHead  # The `last_witnessed` of the successor's roster.
+    forfeit: Forfeit
+    forfeited_rho: int  # What the open period is charged beyond its known spend.
+    earlier_rho: int  # What a lifetime cap counts as spent.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class BoundedSuccessor(SuccessorDecision):
+    """The policy must stay, because the amount is sound only under the budget and the plan in force."""
+
+    start: StartSuccessor
+    plan: bytes | None  # The payload of `start`.
+    pending_plan: bytes | None  # The ledger accepts its approval only after the first period entry.
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class FullSuccessor(SuccessorDecision):
+    """The owner restates the policy."""
+
+    reasons: frozenset[FullForfeitReason]
+    withdrawal: Withdraw  # Of every unmerged release.
+
+
+RecoveryDecision = WaitDecision | ContinueDecision | BoundedSuccessor | FullSuccessor
+
+
+def decide_recovery(facts: RecoveryFacts) -> RecoveryDecision:
+    """Raise `InputError` if `facts` contradict each other, or if a successor has no budget to count."""
+    # 1. A silent source can hold a veto, or raise the cost.
+    if silent_sources := _find_silent_sources(facts):
+        return WaitDecision(silent_sources=silent_sources)
+
+    # 2. Without a veto, the log is complete. The caller logs any lost roster again.
+    vetoes = _list_vetoing_heads(facts)
+    has_forked_rosters = any(statement.rosters is LogRelation.FORKED for statement in facts.statements)
+    if not vetoes and not has_forked_rosters:
+        return ContinueDecision(is_stopped=facts.lacks_archived_stop or facts.lacks_registered_withdrawal)
+
+    # 3. A successor pays for what the lost entries can have been, or else for every period in doubt.
+    _verify_proven_prefix(facts, vetoes)
+    time_seconds = max(facts.time_seconds, facts.ledger.time)
+    reasons = _find_full_forfeit_reasons(facts, vetoes, time_seconds)
+    if facts.proven_ledger is None or reasons:
+        return _build_full_successor(facts, vetoes, time_seconds, reasons)
+    return _build_bounded_successor(facts.ledger, facts.proven_ledger, vetoes, time_seconds)
+
+
+def _find_silent_sources(facts: RecoveryFacts) -> frozenset[SourceKind]:
+    missing_sources = REQUIRED_SOURCES - {statement.kind for statement in facts.statements}
+    return missing_sources | {
+        statement.kind for statement in facts.statements if statement.status is SourceStatus.SILENT
+    }
+
+
+def _list_vetoing_heads(facts: RecoveryFacts) -> list[StatedHead]:
+    """Omit the heads that an earlier successor has paid for, so that one recovery ends each halt."""
+    charges = facts.ledger.branch_charges
+    listed_heads = {(charge.generation, _truncate_root(charge.head)) for charge in charges}
+    paid_sizes = {generation: head.size for generation, head in map_final_heads(facts.ledger.chain).items()}
+    for charge in charges:
+        paid_sizes[charge.generation] = max(charge.head.size, paid_sizes.get(charge.generation, 0))
+
+    def is_paid(stated: StatedHead) -> bool:
+        if stated.relation is LogRelation.FORKED:
+            return (stated.generation, _truncate_root(stated.head)) in listed_heads
+        return stated.generation in paid_sizes and stated.head.size <= paid_sizes[stated.generation]
+
+    return [
+        stated
+        for statement in facts.statements
+        for stated in statement.heads
+        if stated.relation is not LogRelation.PREFIX and not is_paid(stated)
+    ]
+
+
+def _verify_proven_prefix(facts: RecoveryFacts, vetoes: Sequence[StatedHead]) -> None:
+    if facts.proven_ledger is None:
+        return
+    generation, size = position = _get_position(facts.proven_ledger)
+    if position > _get_position(facts.ledger) or any(
+        (veto.generation, veto.head.size) <= position for veto in vetoes
+    ):
+        raise InputError(
+            f"proven_ledger has {size} entries of generation {generation}, "
+            "so it is longer than the log, or does not precede a head that the log lacks"
+        )
+
+
+def _find_full_forfeit_reasons(
+    facts: RecoveryFacts, vetoes: Sequence[StatedHead], time_seconds: int
+) -> frozenset[FullForfeitReason]:
+    ledger, proven, statements = facts.ledger, facts.proven_ledger, facts.statements
+    generation, period = ledger.chain.roster.generation, proven.period if proven else None
+    commands = {statement.commands for statement in statements}
+    rosters = {statement.rosters for statement in statements}
+    has_pending_change = proven is not None and (proven.next_budget or proven.next_plan) is not None
+    conditions = {
+        FullForfeitReason.SKIPPED_SOURCE: any(
+            statement.status is SourceStatus.SKIPPED for statement in statements
+        ),
+        FullForfeitReason.FORK: (
+            LogRelation.FORKED in commands | rosters | {veto.relation for veto in vetoes}
+            or _count_conflicting_roots(vetoes) > 1
+        ),
+        FullForfeitReason.BEYOND_DECLARED_END: any(veto.generation < generation for veto in vetoes),
+        FullForfeitReason.LOST_COMMAND: LogRelation.LONGER in commands or facts.lacks_registered_withdrawal,
+        FullForfeitReason.LOST_ROSTER: (
+            LogRelation.LONGER in rosters or any(veto.generation > generation for veto in vetoes)
+        ),
+        FullForfeitReason.STALE_ARCHIVE: facts.is_archive_stale,
+        FullForfeitReason.UNPROVEN_POLICY: (
+            proven is None or period is None or proven.command_position != ledger.command_position
+        ),
+        FullForfeitReason.PENDING_CHANGE: (
+            has_pending_change and period is not None and time_seconds >= period.end
+        ),
+        FullForfeitReason.FORFEITED_PERIOD: period is not None and period.is_forfeited,
+    }
+    return frozenset(reason for reason, is_met in conditions.items() if is_met)
+
+
+def _build_bounded_successor(
+    ledger: SiteLedger, proven: SiteLedger, vetoes: Sequence[StatedHead], time_seconds: int
+) -> BoundedSuccessor:
+    generation, declared_end = _select_declared_end(ledger, vetoes)
+    lost_entry_count = declared_end.size - proven.size
+    forfeit = build_bounded_forfeit(proven, ledger.get_earlier_rho(), lost_entry_count, time_seconds)
+    forfeit = replace(forfeit, branch_charges=_list_paid_heads(ledger, proven, vetoes))
+    budget, amount = proven.budget, forfeit.amount
+    if budget is None or amount is None:
+        raise ValueError("a bounded forfeit needs a budget and an amount")
+    period = build_charged_period(forfeit, budget, proven.next_budget or budget, time_seconds)
+    known_rho = amount.known_rho if continues_receipted_period(forfeit, time_seconds) else 0
+    return BoundedSuccessor(
+        ended_generation=generation,
+        declared_end=declared_end,
+        forfeit=forfeit,
+        forfeited_rho=period.rho_spent - known_rho,
+        earlier_rho=compute_earlier_rho(forfeit, time_seconds),
+        start=StartSuccessor(
+            budget=budget,
+            next_budget=proven.next_budget,
+            lifetime_cap=ledger.lifetime_cap,
+            plan_sha256=compute_payload_digest(proven.plan or b""),
+            is_closed=ledger.is_closed,
+            forfeit=forfeit,
+        ),
+        plan=proven.plan,
+        pending_plan=proven.next_plan,
+    )
+
+
+def _build_full_successor(
+    facts: RecoveryFacts,
+    vetoes: Sequence[StatedHead],
+    time_seconds: int,
+    reasons: frozenset[FullForfeitReason],
+) -> FullSuccessor:
+    ledger, proven, actions = facts.ledger, facts.proven_ledger, facts.later_actions
+    if ledger.budget is None and not any(isinstance(action, SetBudget) for action in actions):
+        raise InputError("the log has no budget, so the owner must state the highest one that the site had")
+    # A fork, or a generation that outlived its end, ran beside the gate's log with a budget of its own.
+    is_parallel = FullForfeitReason.BEYOND_DECLARED_END in reasons or any(
+        veto.relation is LogRelation.FORKED for veto in vetoes
+    )
+    forfeit = build_forfeit(
+        [ledger],
+        proven,
+        actions,
+        omitted_rho=compute_earlier_rho_increase(proven, actions) if proven else 0,
+        branch_charges=_list_paid_heads(ledger, proven, vetoes),
+        lost_branch_count=_count_conflicting_roots(vetoes) + is_parallel,
+    )
+    forfeit = replace(forfeit, closed_through=max(forfeit.closed_through, convert_to_date(time_seconds)))
+    known_rho = ledger.period.rho_spent if ledger.period and time_seconds < ledger.period.end else 0
+    generation, declared_end = _select_declared_end(ledger, vetoes)
+    return FullSuccessor(
+        ended_generation=generation,
+        declared_end=declared_end,
+        forfeit=forfeit,
+        forfeited_rho=max(0, build_forfeited_period(forfeit, time_seconds).rho_spent - known_rho),
+        earlier_rho=compute_earlier_rho(forfeit, time_seconds),
+        reasons=reasons,
+        withdrawal=Withdraw(last_window=forfeit.closed_through),
+    )
+
+
+def _select_declared_end(ledger: SiteLedger, vetoes: Sequence[StatedHead]) -> tuple[int, TreeHead]:
+    """Return the newest generation and its largest head. A source's whole root wins a tie."""
+    own = StatedHead(
+        generation=ledger.chain.roster.generation, head=_build_head(ledger), relation=LogRelation.PREFIX
+    )
+    largest = max(
+        [own, *vetoes],
+        key=lambda stated: (
+            stated.generation,
+            stated.head.size,
+            not is_listed_head(stated.head),
+            stated is not own,
+            stated.head.root,
+        ),
+    )
+    size = largest.head.size
+    if size == 0:
+        return largest.generation, TreeHead(0, EMPTY_ROOT.hex())
+    return largest.generation, TreeHead(size, UNKNOWN_ROOT) if is_listed_head(largest.head) else largest.head
+
+
+def _count_conflicting_roots(vetoes: Sequence[StatedHead]) -> int:
+    """Return the number of branches that `vetoes` prove, which is the most roots at one size, or 1."""
+    heads = {
+        (veto.generation, _truncate_root(veto.head)) for veto in vetoes if veto.head.root != UNKNOWN_ROOT
+    }
+    return max(collections.Counter((generation, head.size) for generation, head in heads).values(), default=1)
+
+
+def _list_paid_heads(
+    ledger: SiteLedger, proven: SiteLedger | None, vetoes: Sequence[StatedHead]
+) -> tuple[BranchCharge, ...]:
+    """Audits expect the entries of a head with a whole root, so only the proven prefix has one."""
+    heads = {(veto.generation, _truncate_root(veto.head)) for veto in vetoes}
+    if proven is not None:
+        heads.add((proven.chain.roster.generation, _build_head(proven)))
+    heads -= {(charge.generation, charge.head) for charge in ledger.branch_charges}
+    charges = [BranchCharge(generation=generation, head=head, rho=0) for generation, head in heads]
+    charges.sort(key=lambda charge: (charge.generation, charge.head.size, charge.head.root))
+    return (*ledger.branch_charges, *charges)
+
+
+def _get_position(ledger: SiteLedger) -> tuple[int, int]:
+    return ledger.chain.roster.generation, ledger.size
+
+
+def _build_head(ledger: SiteLedger) -> TreeHead:
+    return TreeHead(ledger.size, ledger.build_checkpoint().root.hex())
+
+
+def _truncate_root(head: TreeHead) -> TreeHead:
+    return build_listed_head(head.size, bytes.fromhex(head.root))
