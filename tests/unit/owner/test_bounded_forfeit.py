@@ -206,3 +206,24 @@ def test_largest_claim_costs_no_more_than_the_open_windows() -> None:
     assert decision.forfeited_rho == 4 * sum(
         charge.rho for charge in log.ledger.get_schedule().charges.values()
     )
+
+
+def test_unwitnessed_entries_of_the_gate_count_as_lost() -> None:
+    log = create_log(SetBudget(epsilon="8", delta="1e-6"), PLAN_TOML)
+    proven = log.ledger.copy_state()
+    log.append_night(START_DATE - ONE_DAY)
+    restored = log.ledger.copy_state()
+    log.append_night()
+    facts = build_facts(restored, log.time_seconds, build_stated_head(log.ledger))
+    decision = decide_recovery(dataclasses.replace(facts, proven_ledger=proven))
+    assert decision.forfeited_rho == decision.earlier_rho == log.ledger.period.rho_spent
+
+
+def test_successor_with_an_earlier_clock_reopens_no_window_and_no_period() -> None:
+    log = create_log(SetBudget(epsilon="8", delta="1e-6", period_length="week"), PLAN_TOML)
+    lost_log = copy_log(log)
+    release_days(lost_log, random.Random(0), day_count=7, probability=0.05)
+    facts = build_facts(log.ledger, lost_log.time_seconds, build_stated_head(lost_log.ledger))
+    start_decided_successor(log, decide_recovery(facts))
+    assert log.ledger.closed_through == START_DATE + 7 * ONE_DAY
+    assert log.ledger.period.end == lost_log.ledger.period.end
