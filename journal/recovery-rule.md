@@ -16,8 +16,9 @@ The first row that applies decides.
 | --- | --- |
 | A source is silent and not skipped | Wait |
 | Every head is a prefix of the log or was paid for, and no roster chain is forked | Continue. Stopped, if the log lacks an archived stop or a registered withdrawal |
+| The time is within 300 s of midnight | Wait, for at most 10 minutes |
 | A skipped source, a fork, a head beyond an ended generation's declared end, a lost command or roster, or a change that was pending across a period's end | A successor with the full forfeit |
-| A stale archive, an unproven policy, or a proven period that is itself forfeited | The same |
+| A stale archive, an unproven policy, or a forfeited period that has not ended | The same |
 | Otherwise | A successor with the bounded forfeit |
 
 The fourth row came from reading the ledger's rules:
@@ -38,19 +39,43 @@ These options were compared by reasoning. Only the chosen ones were built.
 | The amount | *n* times the highest charge, which needs no clock | With 40 queries, of which one has half the weight, a night costs 20 nights | Each key once, so the result depends on today's date |
 | The charge | That of the proven period | February's is 11% above January's | Each query's highest in any period up to today |
 | Where *n* starts | The gate's own size | Its unwitnessed entries may differ from the lost ones | The proven prefix |
-| A paused log | No charge, because a resume is a command | The gate reports a pending stop as a pause, and a recovery repeats the archive's stop first | The pause is ignored |
+| A paused log | Ignore the pause, because the gate reports a pending stop as one | It charges for releases that the ledger refuses | No charge, because a resume is a command. The proven state must come from a replay |
 | A clock that moves back | Leave it to the first period entry | It would reopen the lost entries' windows and period | The forfeit names today and the end of today's period |
 | A declared end that grows | An input of its own | It is one case of a head beyond the declared end | The next decision finds that head |
 | Evidence that persists | A setting in the gate | A restore loses it, and each later run would forfeit again | The successor lists each vetoing head, with a truncated root and no rho. Audits already read such a head as accepted |
 | The number of branches | One for each distinct head | Sources on one branch differ in size | Those that the evidence proves: the most roots at one size, and the gate's own if it ran beside them |
 | The full forfeit | A new formula | `build_forfeit` already gives every period in doubt at the highest budget | That function |
 
+## Counterexamples
+
+An independent reviewer (a model) found these in the first version. Each has a test in `unit/owner/test_recovery_counterexamples.py` that failed before its fix.
+
+| History | Wrong result | Rule now |
+| --- | --- | --- |
+| Replicas that are 299 s fast release a new day's window, and the witnesses' date is still the old one | The window stayed open and was not charged | Wait near midnight |
+| Replicas that are 299 s slow open the successor just after a period's end | The old period's remainder had to last for the whole new one | The same. Adding the tolerance to the time would fix only the first case |
+| The first night after a forfeited period is lost | The next period was forfeited too | Only a forfeited period that has not ended needs the full forfeit |
+| The proven log is paused or closed, or an earlier successor closed the week | A charge for releases that the ledger refuses | They are not counted |
+| The declared end grows while the successor has released nothing | Two periods' caps in the lifetime spend | One branch |
+| A source shows another root at the declared end | Continue | It is a fork |
+| A log grows beyond its declared end, but not beyond a `branch-spend` of another branch | Continue | A charge with rho pays for its own head only |
+| A successor of 0.4.0 names a head that the gate's copy contradicts | A second full forfeit | A declared end is paid |
+| A second late fork, or two generations beyond their ends | Two branches in the lifetime spend, not three | Branches add up over generations and forfeits |
+
+The last four need restored witnesses or a successor that resumed too early, so they lie outside the fault model.
+After the fixes, a one-off run of 6,095 generated histories (15,229 recoveries, with pending changes, lost commands, unwitnessed entries and late first periods) found no understated spend and no refusal by the ledger.
+
 ## Limits
 
 - The bound of two nights holds for a recovery on the day of the loss. Each later day opens one more window, up to *n* times the highest charge.
-- Today's window is closed. A site can release tomorrow's window tomorrow, but a scheduler that sends the previous day's resumes a day later, and a weekly query loses its week.
+- Today's window is closed. A site can release tomorrow's window tomorrow, but `releaser serve` sends the previous day's, so it resumes on the second day.
+  The gate also closes that week's Sunday for every query, so after a Saturday it resumes on the third.
 - A lost command that cannot raise the spend, such as a pause, still costs the full forfeit.
-- A declared end that grows counts as a second branch in the lifetime cap, even if the successor has released nothing.
+- Three cases are strict expected failures. The rho of a lost `branch-spend` entry is omitted unless a source still shows that branch.
+  About 490 listed heads, over all generations, exceed an entry's size. A pending plan waits one more period if the successor's first period opens after the decision's period has ended.
+- The function trusts its time. A time that is too late closes windows irreversibly. One that is too early, because both quorums were fast and then corrected, omits the lost entries' windows.
+- Heads carry no consistency proofs. So a shorter head of an ended generation counts as paid whatever its root, and another size of a paid fork costs a second full forfeit.
+- Standard witnesses know no successor, so a quorum of them can cosign an ended generation indefinitely.
 
 **Tests.** `unit/owner/test_recovery_decision.py` enumerates 7,776 combinations of one source's statements, 8,192 of all sources' statuses and 16 of the policy.
 `test_bounded_forfeit.py` runs 150 generated histories, each with up to three lost suffixes, through the real ledger.

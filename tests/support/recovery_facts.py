@@ -1,5 +1,8 @@
 """Builds the input of `decide_recovery` from in-memory logs, and starts the successor that it returns."""
 
+import copy
+import dataclasses
+
 from egressgate.ledger.commands import StartSuccessor
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
@@ -31,6 +34,24 @@ def build_facts(ledger: SiteLedger, time_seconds: int, *witness_heads: StatedHea
     return RecoveryFacts(
         ledger=ledger, proven_ledger=ledger, statements=statements, time_seconds=time_seconds
     )
+
+
+def build_head(
+    size: int, relation: LogRelation = LogRelation.LONGER, generation: int = 0, byte: str = "ab"
+) -> StatedHead:
+    return StatedHead(generation=generation, head=TreeHead(size, byte * 32), relation=relation)
+
+
+def build_lost_facts(log: SiteLogBuilder, *heads: StatedHead, **changes: object) -> RecoveryFacts:
+    """Without `heads`, the witnesses have two more entries than `log`."""
+    heads = heads or (build_head(log.ledger.size + 2, generation=log.ledger.chain.roster.generation),)
+    return dataclasses.replace(build_facts(log.ledger.copy_state(), log.time_seconds, *heads), **changes)
+
+
+def copy_log(log: SiteLogBuilder) -> SiteLogBuilder:
+    other = copy.copy(log)
+    other.ledger, other.leaves, other.tree = log.ledger.copy_state(), [*log.leaves], copy.deepcopy(log.tree)
+    return other
 
 
 def start_decided_successor(log: SiteLogBuilder, decision: BoundedSuccessor | FullSuccessor) -> None:

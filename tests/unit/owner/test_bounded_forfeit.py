@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import copy
 import dataclasses
 import datetime
 import random
@@ -18,9 +17,10 @@ from egressgate.ledger.commands import Resume, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import StopEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.owner.recovery_rule.decision import BoundedSuccessor, decide_recovery
 from egressgate.privacy.accounting import compute_rho_cap
-from tests.support.recovery_facts import build_facts, build_stated_head, start_decided_successor
+from tests.support.recovery_facts import build_facts, build_stated_head, copy_log, start_decided_successor
 from tests.support.site_log import MIXED_PLAN_TOML, PLAN_TOML, START_DATE, SiteLogBuilder
 
 ONE_DAY = datetime.timedelta(days=1)
@@ -43,12 +43,6 @@ def create_log(budget: SetBudget, plan_toml: bytes) -> SiteLogBuilder:
     log.approve_plan(plan_toml)
     log.open_period()
     return log
-
-
-def copy_log(log: SiteLogBuilder) -> SiteLogBuilder:
-    other = copy.copy(log)
-    other.ledger, other.leaves, other.tree = log.ledger.copy_state(), [*log.leaves], copy.deepcopy(log.tree)
-    return other
 
 
 def release_days(
@@ -191,7 +185,7 @@ def test_lost_release_takes_the_charge_of_a_shorter_later_period() -> None:
     log.time_seconds += 30 * SECONDS_PER_DAY  # March, which has one day more than April.
     log.open_period()
     proven = log.ledger.copy_state()
-    log.time_seconds = proven.period.end
+    log.time_seconds = proven.period.end + CLOCK_TOLERANCE_SECONDS
     log.append_night(convert_to_date(log.time_seconds))
     decision = decide_recovery(build_facts(proven, log.time_seconds, build_stated_head(log.ledger)))
     assert decision.forfeit.amount.lost_rho == 3 * log.ledger.get_schedule().charges["tasks"].rho

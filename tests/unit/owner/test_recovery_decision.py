@@ -10,7 +10,7 @@ from egressgate.api.witness import build_listed_head
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Pause, Resume, SetBudget
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
 from egressgate.owner.recovery_rule.decision import (
     REQUIRED_SOURCES,
     BoundedSuccessor,
@@ -22,14 +22,13 @@ from egressgate.owner.recovery_rule.decision import (
 )
 from egressgate.owner.recovery_rule.statements import (
     LogRelation,
-    RecoveryFacts,
     SourceKind,
     SourceStatement,
     SourceStatus,
     StatedHead,
 )
 from egressgate.privacy.accounting import compute_rho_cap
-from tests.support.recovery_facts import build_facts, start_decided_successor
+from tests.support.recovery_facts import build_head, build_lost_facts, start_decided_successor
 from tests.support.site_log import PLAN_TOML, START_DATE, SiteLogBuilder, assert_rejected
 
 PREFIX, LONGER, FORKED = LogRelation
@@ -41,18 +40,6 @@ def create_log() -> SiteLogBuilder:
     log = SiteLogBuilder().activate_format().enable_releases()
     log.append_night()
     return log
-
-
-def build_head(
-    size: int, relation: LogRelation = LONGER, generation: int = 0, byte: str = "ab"
-) -> StatedHead:
-    return StatedHead(generation=generation, head=TreeHead(size, byte * 32), relation=relation)
-
-
-def build_lost_facts(log: SiteLogBuilder, *heads: StatedHead, **changes: object) -> RecoveryFacts:
-    """Without `heads`, the witnesses have two more entries than `log`."""
-    heads = heads or (build_head(log.ledger.size + 2, generation=log.ledger.chain.roster.generation),)
-    return dataclasses.replace(build_facts(log.ledger.copy_state(), log.time_seconds, *heads), **changes)
 
 
 @pytest.mark.parametrize("kind", SourceKind)
@@ -133,7 +120,8 @@ def test_table_of_policy_states(
     proven = log.ledger.copy_state()
     if has_unproven_command:
         log.append_command(Pause())
-    log.time_seconds = proven.period.end - 1 + is_period_over
+    offset_seconds = CLOCK_TOLERANCE_SECONDS if is_period_over else -CLOCK_TOLERANCE_SECONDS - 1
+    log.time_seconds = proven.period.end + offset_seconds
     decision = decide_recovery(build_lost_facts(log, proven_ledger=proven))
     expected_reasons = {FullForfeitReason.UNPROVEN_POLICY} if has_unproven_command else set()
     if is_period_over and (has_pending_budget or has_pending_plan):
@@ -172,7 +160,7 @@ def test_lost_successor_is_the_generation_that_ends() -> None:
 
 def test_full_forfeit_counts_each_period_in_doubt_at_the_stated_budget() -> None:
     log, budget = create_log(), SetBudget(epsilon="16", delta="1e-6")
-    log.time_seconds = log.ledger.period.end + 100 * SECONDS_PER_DAY  # In the third quarter.
+    log.time_seconds = log.ledger.period.end + 100 * SECONDS_PER_DAY + 3600  # In the third quarter.
     decision = decide_recovery(build_lost_facts(log, is_archive_stale=True, later_actions=(budget,)))
     rho_cap = compute_rho_cap("16", "1e-6")
     assert (decision.forfeited_rho, decision.earlier_rho) == (rho_cap, 3 * rho_cap)
@@ -196,13 +184,15 @@ def test_loss_in_a_forfeited_period_does_not_reopen_it() -> None:
 
 
 @pytest.mark.parametrize(
-    ("head", "reasons"),
+    ("head", "reasons", "branch_count"),
     [
-        (build_head(21), {FullForfeitReason.BEYOND_DECLARED_END}),
-        (build_head(15, FORKED), {FullForfeitReason.BEYOND_DECLARED_END, FullForfeitReason.FORK}),
+        (build_head(21), {FullForfeitReason.BEYOND_DECLARED_END}, 1),
+        (build_head(15, FORKED), {FullForfeitReason.BEYOND_DECLARED_END, FullForfeitReason.FORK}, 2),
     ],
 )
-def test_late_evidence_needs_exactly_one_full_forfeit(head: StatedHead, reasons: set) -> None:
+def test_late_evidence_needs_exactly_one_full_forfeit(
+    head: StatedHead, reasons: set, branch_count: int
+) -> None:
     log, paid_heads = create_log(), (build_head(20), build_head(19, byte="cd"))
     proven = log.ledger.copy_state()
     start_decided_successor(log, decide_recovery(build_lost_facts(log, paid_heads[0])))
@@ -210,7 +200,7 @@ def test_late_evidence_needs_exactly_one_full_forfeit(head: StatedHead, reasons:
 
     decision = decide_recovery(build_lost_facts(log, head, proven_ledger=proven))
     assert decision.reasons == {*reasons, FullForfeitReason.UNPROVEN_POLICY}
-    assert (decision.ended_generation, decision.earlier_rho) == (1, 2 * proven.period.rho_cap)
+    assert (decision.ended_generation, decision.earlier_rho) == (1, branch_count * proven.period.rho_cap)
     start_decided_successor(log, decision)
     assert decide_recovery(build_lost_facts(log, head, *paid_heads)) == ContinueDecision(is_stopped=False)
 

@@ -18,8 +18,8 @@ from egressgate.ledger.forfeit import (
     continues_receipted_period,
 )
 from egressgate.ledger.log_state import compute_payload_digest
-from egressgate.ledger.period import convert_to_date
-from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
 from egressgate.owner.recovery_rule.cost import build_bounded_forfeit
@@ -49,12 +49,13 @@ class FullForfeitReason(enum.Enum):
     STALE_ARCHIVE = "stale-archive"
     UNPROVEN_POLICY = "unproven-policy"  # No period is proven, or a command follows the proven prefix.
     PENDING_CHANGE = "pending-change"
-    FORFEITED_PERIOD = "forfeited-period"  # A forfeit with an amount would reopen it.
+    FORFEITED_PERIOD = "forfeited-period"  # It has not ended, so a forfeit with an amount would reopen it.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class WaitDecision:
-    silent_sources: frozenset[SourceKind]
+    silent_sources: frozenset[SourceKind] = frozenset()
+    retry_time_seconds: int | None = None  # If set, the quorums can disagree on the date until then.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -105,7 +106,12 @@ def decide_recovery(facts: RecoveryFacts) -> RecoveryDecision:
     if not vetoes and not has_forked_rosters:
         return ContinueDecision(is_stopped=facts.lacks_archived_stop or facts.lacks_registered_withdrawal)
 
-    # 3. A successor pays for what the lost entries can have been, or else for every period in doubt.
+    # 3. The cost depends on the date, which near midnight can differ between the replicas and the witnesses.
+    day_start_seconds = (facts.time_seconds + CLOCK_TOLERANCE_SECONDS) // SECONDS_PER_DAY * SECONDS_PER_DAY
+    if facts.time_seconds < (retry_time_seconds := day_start_seconds + CLOCK_TOLERANCE_SECONDS):
+        return WaitDecision(retry_time_seconds=retry_time_seconds)
+
+    # 4. A successor pays for what the lost entries can have been, or else for every period in doubt.
     _verify_proven_prefix(facts, vetoes)
     time_seconds = max(facts.time_seconds, facts.ledger.time)
     reasons = _find_full_forfeit_reasons(facts, vetoes, time_seconds)
@@ -123,23 +129,29 @@ def _find_silent_sources(facts: RecoveryFacts) -> frozenset[SourceKind]:
 
 def _list_vetoing_heads(facts: RecoveryFacts) -> list[StatedHead]:
     """Omit the heads that an earlier successor has paid for, so that one recovery ends each halt."""
-    charges = facts.ledger.branch_charges
+    charges, final_heads = facts.ledger.branch_charges, map_final_heads(facts.ledger.chain)
     listed_heads = {(charge.generation, _truncate_root(charge.head)) for charge in charges}
-    paid_sizes = {generation: head.size for generation, head in map_final_heads(facts.ledger.chain).items()}
+    listed_heads |= {(generation, _truncate_root(head)) for generation, head in final_heads.items()}
+    paid_sizes = {generation: head.size for generation, head in final_heads.items()}
     for charge in charges:
-        paid_sizes[charge.generation] = max(charge.head.size, paid_sizes.get(charge.generation, 0))
+        if not charge.rho:  # A charge with rho covers the releases of its own tree, and no forfeit's.
+            paid_sizes[charge.generation] = max(charge.head.size, paid_sizes.get(charge.generation, 0))
 
-    def is_paid(stated: StatedHead) -> bool:
-        if stated.relation is LogRelation.FORKED:
-            return (stated.generation, _truncate_root(stated.head)) in listed_heads
-        return stated.generation in paid_sizes and stated.head.size <= paid_sizes[stated.generation]
+    vetoes = []
+    for stated in (head for statement in facts.statements for head in statement.heads):
+        generation, head = stated.generation, stated.head
+        if stated.relation is LogRelation.PREFIX or (generation, _truncate_root(head)) in listed_heads:
+            continue
+        if generation in final_heads and _are_conflicting_heads(head, final_heads[generation]):
+            vetoes.append(StatedHead(generation=generation, head=head, relation=LogRelation.FORKED))
+        elif stated.relation is LogRelation.FORKED or head.size > paid_sizes.get(generation, -1):
+            vetoes.append(stated)
+    return vetoes
 
-    return [
-        stated
-        for statement in facts.statements
-        for stated in statement.heads
-        if stated.relation is not LogRelation.PREFIX and not is_paid(stated)
-    ]
+
+def _are_conflicting_heads(head: TreeHead, other: TreeHead) -> bool:
+    has_roots = UNKNOWN_ROOT not in (head.root, other.root)
+    return has_roots and head.size == other.size and _truncate_root(head) != _truncate_root(other)
 
 
 def _verify_proven_prefix(facts: RecoveryFacts, vetoes: Sequence[StatedHead]) -> None:
@@ -183,7 +195,9 @@ def _find_full_forfeit_reasons(
         FullForfeitReason.PENDING_CHANGE: (
             has_pending_change and period is not None and time_seconds >= period.end
         ),
-        FullForfeitReason.FORFEITED_PERIOD: period is not None and period.is_forfeited,
+        FullForfeitReason.FORFEITED_PERIOD: (
+            period is not None and period.is_forfeited and time_seconds < period.end
+        ),
     }
     return frozenset(reason for reason, is_met in conditions.items() if is_met)
 
@@ -228,17 +242,13 @@ def _build_full_successor(
     ledger, proven, actions = facts.ledger, facts.proven_ledger, facts.later_actions
     if ledger.budget is None and not any(isinstance(action, SetBudget) for action in actions):
         raise InputError("the log has no budget, so the owner must state the highest one that the site had")
-    # A fork, or a generation that outlived its end, ran beside the gate's log with a budget of its own.
-    is_parallel = FullForfeitReason.BEYOND_DECLARED_END in reasons or any(
-        veto.relation is LogRelation.FORKED for veto in vetoes
-    )
     forfeit = build_forfeit(
         [ledger],
         proven,
         actions,
         omitted_rho=compute_earlier_rho_increase(proven, actions) if proven else 0,
         branch_charges=_list_paid_heads(ledger, proven, vetoes),
-        lost_branch_count=_count_conflicting_roots(vetoes) + is_parallel,
+        lost_branch_count=_count_branches(ledger, vetoes, reasons),
     )
     forfeit = replace(forfeit, closed_through=max(forfeit.closed_through, convert_to_date(time_seconds)))
     known_rho = ledger.period.rho_spent if ledger.period and time_seconds < ledger.period.end else 0
@@ -273,6 +283,29 @@ def _select_declared_end(ledger: SiteLedger, vetoes: Sequence[StatedHead]) -> tu
     if size == 0:
         return largest.generation, TreeHead(0, EMPTY_ROOT.hex())
     return largest.generation, TreeHead(size, UNKNOWN_ROOT) if is_listed_head(largest.head) else largest.head
+
+
+def _count_branches(
+    ledger: SiteLedger, vetoes: Sequence[StatedHead], reasons: frozenset[FullForfeitReason]
+) -> int:
+    """Return how many logs can each have spent a whole budget since the proven prefix."""
+    # 1. A fork, or a generation beyond its declared end, ran beside the gate's log.
+    generation = ledger.chain.roster.generation
+    own_vetoes, parallel_vetoes = [], collections.defaultdict(list)
+    for veto in vetoes:
+        if veto.generation >= generation and veto.relation is LogRelation.LONGER:
+            own_vetoes.append(veto)
+        else:
+            parallel_vetoes[veto.generation, veto.relation].append(veto)
+    count = sum(map(_count_conflicting_roots, parallel_vetoes.values()))
+    # 2. The gate's log counts, unless it is a successor without a release and only its predecessor has grown.
+    has_only_grown = parallel_vetoes.keys() == {(generation - 1, LogRelation.LONGER)} and not own_vetoes
+    if not has_only_grown or ledger.lifetime_rho or FullForfeitReason.SKIPPED_SOURCE in reasons:
+        count += _count_conflicting_roots(own_vetoes)
+    # 3. A proven prefix of an ended generation omits the further branches that the last forfeit counted.
+    if FullForfeitReason.BEYOND_DECLARED_END in reasons and ledger.forfeit is not None:
+        count += ledger.forfeit.lost_branch_count - 1
+    return count
 
 
 def _count_conflicting_roots(vetoes: Sequence[StatedHead]) -> int:
