@@ -3,7 +3,7 @@
 **Problem.** Restores and recoveries caused 320 of 1,090 recorded bugs, because a recovery merged seven partial sources and kept revising its result.
 It also cost too much: one lost release, worth 0.2% of the budget, forfeited 81 days.
 
-**State.** `owner/recovery_rule` has the decision as one pure function, `decide_recovery`. No command calls it yet.
+**State.** `owner/recovery` has the decision as one pure function, `decide_recovery`. No command calls it yet.
 
 **Fault model.** A whole gate is rolled back, but not together with its witness quorum or the owner's archive. Then no cap is exceeded, and no window is noised twice.
 Beyond that, the rule fails closed on any evidence, and promises no more.

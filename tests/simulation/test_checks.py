@@ -10,8 +10,8 @@ import pytest
 
 from egressgate.gate import sequencer
 from egressgate.ledger.commands import SetRetention
-from egressgate.owner import recovery
-from egressgate.owner.successor import draft_successor
+from egressgate.owner.recovery import command as recovery
+from egressgate.owner.recovery.successor import draft_successor
 from egressgate.raft.storage import ENTRY_FILE_NAME
 from egressgate.shard.file_quorum import CompleteSizes, FileQuorum
 from egressgate.signedlog.mirror_copy import CopyResult, MirrorCopier

@@ -10,10 +10,10 @@ from egressgate.cli import policy
 from egressgate.gate import branch_spend
 from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
-from egressgate.owner import successor
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.evidence import AuditedLog
-from egressgate.owner.forfeit import build_forfeit
+from egressgate.owner.recovery import successor
+from egressgate.owner.recovery.evidence import AuditedLog
+from egressgate.owner.recovery.forfeit import build_forfeit
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin.schedule import run_admin_seed, run_steps
 from tests.simulation.admin.simulation import Simulation

@@ -2,7 +2,7 @@
 
 import pytest
 
-from egressgate.owner import merged_entries
+from egressgate.owner.recovery import merged_entries
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.tlog.note import sign_text
 from tests.simulation.admin import actions

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from egressgate.api.merge_state import READ_SITE_WITHDRAWALS
-from egressgate.owner import lost_withdrawals
+from egressgate.owner.recovery import lost_withdrawals
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation

@@ -7,7 +7,7 @@ import pytest
 
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import ActivateFormat
-from egressgate.owner.recovery import recover_log, restore_stop_before_refill
+from egressgate.owner.recovery.command import recover_log, restore_stop_before_refill
 from egressgate.owner.stop import submit_stop
 from egressgate.signedlog.features import FeatureNegotiator
 from tests.simulation.runtime.host import Host

@@ -3,18 +3,13 @@
 import copy
 import dataclasses
 
+from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatement, StatedHead
 from egressgate.ledger.commands import StartSuccessor
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.recovery_rule.decision import REQUIRED_SOURCES, BoundedSuccessor, FullSuccessor
-from egressgate.owner.recovery_rule.statements import (
-    LogRelation,
-    RecoveryFacts,
-    SourceKind,
-    SourceStatement,
-    StatedHead,
-)
+from egressgate.owner.recovery.decision import REQUIRED_SOURCES, BoundedSuccessor, FullSuccessor
+from egressgate.owner.recovery.facts import RecoveryFacts
 from tests.support.site_log import SiteLogBuilder
 from tests.support.successor import list_opening_actions
 

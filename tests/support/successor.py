@@ -4,7 +4,7 @@ from egressgate.ledger.commands import Action, ActivateFormat, StartSuccessor
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.forfeit import build_forfeit
+from egressgate.owner.recovery.forfeit import build_forfeit
 from tests.support.site_log import SiteLogBuilder
 
 

@@ -22,8 +22,8 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import Owner
-from egressgate.owner.evidence import AuditedCopy, AuditedLog
 from egressgate.owner.policy import Policy
+from egressgate.owner.recovery.evidence import AuditedCopy, AuditedLog
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.awaited_servers import limit_operation

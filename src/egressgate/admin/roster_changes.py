@@ -64,10 +64,10 @@ from egressgate.node.event_loop import run_event_loop
 from egressgate.node.revocations import Revocations
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import LogClient, Owner
-from egressgate.owner.evidence import find_lost_checkpoint, read_checkpoint
 from egressgate.owner.files import read_json_file, write_json_file
-from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.recovery import build_next_roster
+from egressgate.owner.recovery.evidence import find_lost_checkpoint, read_checkpoint
+from egressgate.owner.recovery.lost_witnesses import fetch_witness_checkpoints
 from egressgate.owner.session import LogSession, fetch_policy, find_diverged_sequence
 from egressgate.owner.signer import SignatureNeededError, list_key_files
 from egressgate.owner.supersession import KeyKind

@@ -23,9 +23,9 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.roster import Roster
 from egressgate.node.event_loop import run_event_loop
 from egressgate.owner.client import Owner
-from egressgate.owner.lost_withdrawals import fetch_registered_withdrawals
-from egressgate.owner.merged_entries import find_lost_merged_tree
 from egressgate.owner.recovery import Recovery
+from egressgate.owner.recovery.lost_withdrawals import fetch_registered_withdrawals
+from egressgate.owner.recovery.merged_entries import find_lost_merged_tree
 from egressgate.owner.supersession import KeyKind
 from egressgate.provision.site import AUDITOR_KEY_PATH, SITE_FILE_NAME, load_site
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS

@@ -36,29 +36,29 @@ from egressgate.owner.archive import Archive
 from egressgate.owner.budget_steps import LimitChange
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.erasure import build_retention, submit_retention
-from egressgate.owner.evidence import AuditedLog, Evidence, describe_uncounted_copy
 from egressgate.owner.files import hold_lock
-from egressgate.owner.legacy_recovery import submit_deferred_budget
 from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
-from egressgate.owner.lost_moves import fetch_lost_chains
-from egressgate.owner.lost_rotation import restore_owner_rotation
-from egressgate.owner.lost_withdrawals import FetchWithdrawals, stop_for_lost_withdrawals
-from egressgate.owner.lost_witnesses import fetch_witness_checkpoints
-from egressgate.owner.merged_entries import (
-    FindMergedTree,
-    UnreadUsageError,
-    charge_ended_trees,
-    describe_merged_tree,
-    list_merged_charges,
-)
 from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
-from egressgate.owner.recovery import (
+from egressgate.owner.recovery.command import (
     Recovery,
     is_awaiting_recovery,
     recover_log,
     restore_stop_before_refill,
     wait_for_copies,
+)
+from egressgate.owner.recovery.evidence import AuditedLog, Evidence, describe_uncounted_copy
+from egressgate.owner.recovery.legacy_recovery import submit_deferred_budget
+from egressgate.owner.recovery.lost_moves import fetch_lost_chains
+from egressgate.owner.recovery.lost_rotation import restore_owner_rotation
+from egressgate.owner.recovery.lost_withdrawals import FetchWithdrawals, stop_for_lost_withdrawals
+from egressgate.owner.recovery.lost_witnesses import fetch_witness_checkpoints
+from egressgate.owner.recovery.merged_entries import (
+    FindMergedTree,
+    UnreadUsageError,
+    charge_ended_trees,
+    describe_merged_tree,
+    list_merged_charges,
 )
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (

@@ -16,7 +16,7 @@ from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.roster import Witness
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.lost_rotation import AuditorRouteConfig
+from egressgate.owner.recovery.lost_rotation import AuditorRouteConfig
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_outbound_client

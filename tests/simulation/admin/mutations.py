@@ -14,8 +14,9 @@ from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.forfeit import build_forfeited_period
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import TreeHead
-from egressgate.owner import client, recovery
-from egressgate.owner.successor import draft_successor
+from egressgate.owner import client
+from egressgate.owner.recovery import command as recovery
+from egressgate.owner.recovery.successor import draft_successor
 from egressgate.signedlog.mirror_copy import CopyResult, MirrorCopier
 from egressgate.tlog.merkle import EMPTY_ROOT
 from tests.simulation.mutation_registry import MutationRegistry

@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from egressgate.owner import recovery
+from egressgate.owner.recovery import command as recovery
 from tests.unit.gate.site import list_statuses
 from tests.unit.gate.test_owner_recovery import kill_hosts, restore_hosts, simulate_owner, start_hosts
 

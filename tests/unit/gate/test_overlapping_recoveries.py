@@ -7,8 +7,8 @@ import pytest
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.errors import UnavailableError
-from egressgate.owner.evidence import Evidence
 from egressgate.owner.recovery import recover_log
+from egressgate.owner.recovery.evidence import Evidence
 from tests.unit.gate.test_owner_recovery import kill_hosts, restore_hosts, simulate_owner, start_hosts
 
 

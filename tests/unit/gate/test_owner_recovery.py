@@ -623,7 +623,9 @@ async def interrupt_recovery(site: SimulatedSite, session: LogSession, budget: S
     kill_hosts(hosts)
     restore_hosts(hosts, backups)
     with (
-        mock.patch("egressgate.owner.recovery._report_successor", side_effect=UnavailableError("timeout")),
+        mock.patch(
+            "egressgate.owner.recovery.command._report_successor", side_effect=UnavailableError("timeout")
+        ),
         pytest.raises(UnavailableError, match=r"^timeout$"),
     ):
         await recover_site(site, session)

@@ -16,7 +16,7 @@ from egressgate.ledger.forfeit import compute_earlier_rho
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.forfeit import build_forfeit
+from egressgate.owner.recovery.forfeit import build_forfeit
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.support.site_log import SiteLogBuilder, assert_rejected
 from tests.support.successor import begin_successor, build_start

@@ -18,7 +18,7 @@ from egressgate.ledger.entries import StopEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
-from egressgate.owner.recovery_rule.decision import BoundedSuccessor, decide_recovery
+from egressgate.owner.recovery.decision import BoundedSuccessor, decide_recovery
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.support.recovery_facts import build_facts, build_stated_head, copy_log, start_decided_successor
 from tests.support.site_log import MIXED_PLAN_TOML, PLAN_TOML, START_DATE, SiteLogBuilder

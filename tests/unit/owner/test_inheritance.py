@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from egressgate.ledger.commands import ActivateFormat, Close, SetBudget, SetLifetimeCap, SetReplayKey
 from egressgate.owner.client import Owner
-from egressgate.owner.forfeit import build_forfeit
 from egressgate.owner.recovery import recover_log
+from egressgate.owner.recovery.forfeit import build_forfeit
 from egressgate.owner.session import submit_action
 from egressgate.owner.stop import submit_resume
 from tests.unit.gate.test_mirror_check import take_backups

@@ -4,13 +4,14 @@ import dataclasses
 
 import pytest
 
+from egressgate.api.recovery_facts import LogRelation, StatedHead
 from egressgate.errors import FormatError
 from egressgate.ledger.commands import BranchCharge, Close, Pause, Resume, SetBudget
 from egressgate.ledger.entries import BranchSpendEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.recovery_rule.decision import (
+from egressgate.owner.recovery.decision import (
     BoundedSuccessor,
     ContinueDecision,
     FullForfeitReason,
@@ -18,7 +19,7 @@ from egressgate.owner.recovery_rule.decision import (
     WaitDecision,
     decide_recovery,
 )
-from egressgate.owner.recovery_rule.statements import LogRelation, RecoveryFacts, StatedHead
+from egressgate.owner.recovery.facts import RecoveryFacts
 from tests.support.recovery_facts import (
     build_facts,
     build_head,

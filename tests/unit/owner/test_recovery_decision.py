@@ -6,12 +6,13 @@ import itertools
 
 import pytest
 
+from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatement, SourceStatus, StatedHead
 from egressgate.api.witness import build_listed_head
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Pause, Resume, SetBudget
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
-from egressgate.owner.recovery_rule.decision import (
+from egressgate.owner.recovery.decision import (
     REQUIRED_SOURCES,
     BoundedSuccessor,
     ContinueDecision,
@@ -19,13 +20,6 @@ from egressgate.owner.recovery_rule.decision import (
     FullSuccessor,
     WaitDecision,
     decide_recovery,
-)
-from egressgate.owner.recovery_rule.statements import (
-    LogRelation,
-    SourceKind,
-    SourceStatement,
-    SourceStatus,
-    StatedHead,
 )
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.support.recovery_facts import build_head, build_lost_facts, start_decided_successor

@@ -7,9 +7,9 @@ import pytest
 from egressgate.api.successor import BranchState, Predecessor
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Pause, SetBudget, Withdraw
+from egressgate.owner.recovery.successor import draft_successor
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.owner.stop import submit_pause, submit_resume, submit_stop
-from egressgate.owner.successor import draft_successor
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_owner_recovery import (

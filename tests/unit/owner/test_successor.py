@@ -20,8 +20,8 @@ from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.policy_sources import SourcePolicy, combine_policies
-from egressgate.owner.recovery import _build_successor_roster, recover_log
+from egressgate.owner.recovery.command import _build_successor_roster, recover_log
+from egressgate.owner.recovery.policy_sources import SourcePolicy, combine_policies
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import (
     SignatureNeededError,

@@ -13,7 +13,7 @@ from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.ledger.roster import Replica, Roster, Supersession, TreeHead
-from egressgate.owner.recovery import _build_successor_roster, build_next_roster
+from egressgate.owner.recovery.command import _build_successor_roster, build_next_roster
 from egressgate.owner.signer import (
     SignatureNeededError,
     Signer,

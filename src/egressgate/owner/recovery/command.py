@@ -26,7 +26,8 @@ from egressgate.ledger.commands import SUCCESSOR_START_SEQUENCE, StartSuccessor
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.evidence import (
+from egressgate.owner.policy import summarize_policy
+from egressgate.owner.recovery.evidence import (
     Evidence,
     archive_audited_rosters,
     charge_ended_copies,
@@ -34,8 +35,8 @@ from egressgate.owner.evidence import (
     list_known_checkpoints,
     list_lost_copies,
 )
-from egressgate.owner.legacy_recovery import submit_deferred_budget
-from egressgate.owner.policy import summarize_policy
+from egressgate.owner.recovery.legacy_recovery import submit_deferred_budget
+from egressgate.owner.recovery.successor import draft_successor
 from egressgate.owner.session import (
     LogSession,
     fetch_policy,
@@ -43,7 +44,6 @@ from egressgate.owner.session import (
     submit_note,
 )
 from egressgate.owner.stop import restore_stop, submit_stop
-from egressgate.owner.successor import draft_successor
 from egressgate.owner.supersession import (
     ReplaceKey,
     add_supersessions,

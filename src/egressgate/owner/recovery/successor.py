@@ -14,9 +14,9 @@ from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.owner.archive import Archive, CommandCopy
-from egressgate.owner.evidence import LostCopy
-from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
-from egressgate.owner.policy_sources import (
+from egressgate.owner.recovery.evidence import LostCopy
+from egressgate.owner.recovery.forfeit import build_forfeit, compute_earlier_rho_increase
+from egressgate.owner.recovery.policy_sources import (
     combine_policies,
     drop_replaced_retention,
     iterate_archived_policies,
@@ -24,7 +24,7 @@ from egressgate.owner.policy_sources import (
     read_branch_policy,
     split_pending_budget,
 )
-from egressgate.owner.unproven_deletions import list_unproven_deletions
+from egressgate.owner.recovery.unproven_deletions import list_unproven_deletions
 
 
 class SuccessorDraft(NamedTuple):

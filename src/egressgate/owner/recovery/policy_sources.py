@@ -20,7 +20,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
-from egressgate.owner.unproven_deletions import list_unproven_deletions
+from egressgate.owner.recovery.unproven_deletions import list_unproven_deletions
 from egressgate.privacy.plan import decode_plan
 
 # A later command replaces these.

@@ -17,7 +17,7 @@ from egressgate.api.successor import GET_PREDECESSOR, PredecessorQuery
 from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Withdraw
-from egressgate.owner.merged_entries import ModelLogReader, read_as_auditor
+from egressgate.owner.recovery.merged_entries import ModelLogReader, read_as_auditor
 from egressgate.owner.session import LogSession
 from egressgate.owner.stop import submit_stop
 

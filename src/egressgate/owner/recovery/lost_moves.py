@@ -21,7 +21,7 @@ from egressgate.ledger.statement import parse_statement, select_signature
 from egressgate.ledger.vendor_trust import list_vendor_keys
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.lost_rotation import AuditorRouteConfig
+from egressgate.owner.recovery.lost_rotation import AuditorRouteConfig
 from egressgate.transport.config import OutboundConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatus, StatedHead
 from egressgate.api.witness import build_listed_head, is_listed_head
 from egressgate.errors import InputError
 from egressgate.ledger.abandoned_branches import map_final_heads
@@ -21,15 +22,9 @@ from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.forfeit import build_forfeit, compute_earlier_rho_increase
-from egressgate.owner.recovery_rule.cost import build_bounded_forfeit
-from egressgate.owner.recovery_rule.statements import (
-    LogRelation,
-    RecoveryFacts,
-    SourceKind,
-    SourceStatus,
-    StatedHead,
-)
+from egressgate.owner.recovery.cost import build_bounded_forfeit
+from egressgate.owner.recovery.facts import RecoveryFacts
+from egressgate.owner.recovery.forfeit import build_forfeit, compute_earlier_rho_increase
 from egressgate.tlog.merkle import EMPTY_ROOT
 
 # Every site has these, so a missing statement is silence.

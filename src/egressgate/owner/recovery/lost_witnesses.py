@@ -12,7 +12,7 @@ from egressgate.errors import EgressGateError
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.roster import Witness
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.lost_rotation import AuditorRouteConfig
+from egressgate.owner.recovery.lost_rotation import AuditorRouteConfig
 from egressgate.owner.session import LogSession
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key

@@ -28,8 +28,8 @@ from egressgate.ledger.commands import BranchCharge
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.evidence import AuditedCopy, compare_tree, read_checkpoint
-from egressgate.owner.lost_rotation import AuditorRouteConfig
+from egressgate.owner.recovery.evidence import AuditedCopy, compare_tree, read_checkpoint
+from egressgate.owner.recovery.lost_rotation import AuditorRouteConfig
 from egressgate.owner.session import LogSession
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key

@@ -1,1 +1,0 @@
-"""Decides, without I/O or a clock, how a gate recovers and at what cost (journal/recovery-rule.md)."""
