@@ -195,7 +195,7 @@ def test_lost_release_takes_the_charge_of_a_shorter_later_period() -> None:
 def test_largest_claim_costs_no_more_than_the_open_windows() -> None:
     log = create_log(SetBudget(epsilon="8", delta="1e-6", lookback_days=3), PLAN_TOML)
     head = build_stated_head(log.ledger)
-    head = dataclasses.replace(head, head=replace(head.head, size=MAX_COUNT))
+    head = replace(head, head=replace(head.head, size=MAX_COUNT))
     decision = decide_recovery(build_facts(log.ledger, log.time_seconds, head))
     assert decision.forfeited_rho == 4 * sum(
         charge.rho for charge in log.ledger.get_schedule().charges.values()

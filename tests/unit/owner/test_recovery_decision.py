@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatement, SourceStatus, StatedHead
 from egressgate.api.witness import build_listed_head
@@ -138,7 +139,7 @@ def test_two_roots_at_one_size_are_a_fork_of_two_branches() -> None:
 
 def test_declared_end_is_the_largest_claim_in_any_order() -> None:
     log, whole = create_log(), build_head(20)
-    listed = dataclasses.replace(whole, head=build_listed_head(20, bytes.fromhex(whole.head.root)))
+    listed = replace(whole, head=build_listed_head(20, bytes.fromhex(whole.head.root)))
     heads = (whole, listed, build_head(20, byte="00"), build_head(19, byte="ff"))
     (decision,) = {decide_recovery(build_lost_facts(log, *order)) for order in itertools.permutations(heads)}
     assert isinstance(decision, BoundedSuccessor) and decision.declared_end == whole.head
