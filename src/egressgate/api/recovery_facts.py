@@ -52,7 +52,7 @@ class SourceStatement(Message, frozen=True, kw_only=True):
     failure: str = ""  # Why a silent or skipped source has not answered, and the remedy.
 
 
-class LogPosition(NamedTuple):
+class PrefixPosition(NamedTuple):
     generation: Count
     size: Count
 
@@ -63,7 +63,7 @@ class FactsQuery(Message, frozen=True, kw_only=True):
     skips_former_shard: bool = False
     skips_lost_witnesses: bool = False
     # The end of the prefix that the log is known to share with every vetoing source of the owner.
-    max_proven_position: LogPosition | None = None
+    max_proven_position: PrefixPosition | None = None
 
 
 class GateFacts(Message, frozen=True, kw_only=True):
@@ -76,7 +76,30 @@ class GateFacts(Message, frozen=True, kw_only=True):
     statements: tuple[SourceStatement, ...]  # Of the witnesses, the present shard and each former shard.
     # Read after every head. None unless a replica majority and a witness quorum agree on it.
     time_seconds: int | None
+    roster_notes: RosterNotes = ()  # The selected chain, which a successor extends.
+    blocking_chains: tuple[RosterNotes, ...] = ()  # Witnesses' branches that the successor must supersede.
 
 
 # Role owner. Leader only. It reads every source again, and logs nothing.
 READ_RECOVERY_FACTS = Endpoint("/v1/recovery-facts", FactsQuery, GateFacts, 8 * MAX_ROSTER_CHAIN_BYTES)
+
+
+class ModelLogRead(Message, frozen=True, kw_only=True):
+    """A request that the owner sends to the model log. The auditor's key is usually on another machine."""
+
+    roster_notes: RosterNotes  # Its last roster lists the replica key that signs.
+    audience: str  # The model log's origin.
+    path: str  # That of `READ_LINEAGE` or `READ_SITE_WITHDRAWALS`.
+    headers: dict[str, str]
+    body: bytes
+    nonce: bytes
+
+
+class SignedHeaders(Message, frozen=True, kw_only=True):
+    headers: dict[str, str]  # Those of `sign_request`.
+
+
+# Role owner. Leader only. InputError for another path.
+SIGN_MODEL_LOG_READ = Endpoint(
+    "/v1/sign-model-log-read", ModelLogRead, SignedHeaders, 3 * MAX_ROSTER_CHAIN_BYTES
+)
