@@ -9,6 +9,12 @@ from typing import TYPE_CHECKING
 from egressgate.node.imports import create_lazy_getattr
 
 if TYPE_CHECKING:
+    from egressgate.aggregator.candidates import (
+        fetch_rollout,
+        promote_candidate,
+        reject_candidate,
+        roll_out_candidate,
+    )
     from egressgate.aggregator.config import OperatorConfig
     from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, propose_plan
     from egressgate.aggregator.inspection import (
@@ -20,7 +26,11 @@ if TYPE_CHECKING:
     )
     from egressgate.aggregator.results import MergePreview, VersionDetail, VersionResult, VersionSummary
     from egressgate.aggregator.session import Session, open_session, run_operation
-    from egressgate.aggregator.statistics_export import StatisticsExport, export_statistics
+    from egressgate.aggregator.statistics_export import (
+        StatisticsExport,
+        export_pending_statistics,
+        export_statistics,
+    )
     from egressgate.aggregator.versions import (
         initialize_model,
         merge_preview,
@@ -43,19 +53,24 @@ __all__ = [
     "VersionResult",
     "VersionSummary",
     "describe_version",
+    "export_pending_statistics",
     "export_statistics",
     "fetch_fleet_status",
     "fetch_model",
+    "fetch_rollout",
     "initialize_model",
     "list_versions",
     "merge_preview",
     "merge_releases",
     "open_session",
     "preview_merge",
+    "promote_candidate",
     "propose_plan",
     "publish_model",
     "recompute_version",
+    "reject_candidate",
     "revert_model",
+    "roll_out_candidate",
     "run_operation",
 ]
 
@@ -63,5 +78,5 @@ __all__ = [
 __getattr__ = create_lazy_getattr(
     __name__,
     __all__,
-    ("config", "session", "fleet", "results", "inspection", "statistics_export", "versions"),
+    ("config", "session", "fleet", "results", "inspection", "statistics_export", "versions", "candidates"),
 )

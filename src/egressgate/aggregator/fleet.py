@@ -42,6 +42,7 @@ from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.group_client import ShardClient
 
 LATEST_SITE_COUNT = 5
+_RELEASE_0_6_LOG_FORMAT = 3
 _FINAL_STATES = ("delivered", "erased")  # No later entry adds a payload to the window.
 _CONVERTED_FIELDS = ("state", "file_refusal", "base_versions", "outlook")  # Of a `WindowStatus`.
 INCOMPLETE_STATES = ("missing", "partial", "behind")
@@ -248,6 +249,15 @@ async def _load_proven_positions(session: Session, history: History, reads: Iter
         read.cursors = list(cursors.get(read.enrolment.origin, ()))
         read.withdrawal = withdrawals.get(read.enrolment.origin, read.withdrawal)
     return True
+
+
+async def list_older_sites(session: Session, today: datetime.date) -> list[str]:
+    """Return the sites that may run release 0.6.0: no shard shows their log in a format that it lacks."""
+    return [
+        site.site
+        for site in await fetch_fleet_status(session, today)
+        if site.state != "removed" and (site.log_format or 1) <= _RELEASE_0_6_LOG_FORMAT
+    ]
 
 
 async def check_log_formats(

@@ -59,20 +59,21 @@ class Recomputation:
 
 
 async def list_versions(session: Session) -> list[VersionSummary]:
-    return [summarize_version(item) for item in (await session.model_log_client.fetch_history()).versions]
+    history = await session.model_log_client.fetch_history()
+    return [summarize_version(item, history.get_state(item.entry.version)) for item in history.versions]
 
 
 async def fetch_model(
     session: Session, version: int | None = None, *, query_name: str | None = None, plan: Plan | None = None
 ) -> bytes:
-    """Return the safetensors file of `version`, or of the newest version.
+    """Return the safetensors file of `version`, or of the newest stable version.
 
     With `query_name`, it has that query's bfloat16 or float32 tensors under the plan's names. `plan`
     overrides the plans that the vendor and the sites have logged.
     """
     async with session.limit_duration("reading the model"):
         history = await session.model_log_client.fetch_history()
-        return await download_model(session, history.get_version(version), query_name, plan)
+        return await download_model(session, history.select_model(version), query_name, plan)
 
 
 async def describe_version(
@@ -83,7 +84,7 @@ async def describe_version(
         logged = history.get_version(version)
         payload = await session.model_log_client.fetch_usage(logged)
         detail = VersionDetail(
-            **asdict(summarize_version(logged)),
+            **asdict(summarize_version(logged, history.get_state(logged.entry.version))),
             inherited_by=list_inheriting_versions(history.manifests, logged.manifest.version),
             sites=[
                 SiteSummary(
@@ -139,6 +140,7 @@ async def _rebuild_version(
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
         payload = await session.model_log_client.fetch_usage(logged)
+        summary = summarize_version(logged, history.get_state(logged.entry.version))
         stored = await session.model_log_client.fetch_stored_version(logged)
         previous = await _fetch_previous(session, history, logged)
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
@@ -151,7 +153,7 @@ async def _rebuild_version(
         if erased_inputs := _list_erased_inputs(logged, payload, source):
             if not allows_erased:
                 refuse_erased_inputs(erased_inputs)
-            result = Recomputation(summarize_version(logged), len(payload.sites), [], tuple(erased_inputs))
+            result = Recomputation(summary, len(payload.sites), [], tuple(erased_inputs))
             return result, _select_remaining(payload, source), scan_version
         # Retention depends on the merge's date, so only the version can say whose had ended.
         erased = _select_exclusions(payload, lambda reason: reason == "erased")
@@ -194,12 +196,13 @@ async def _rebuild_version(
             raise VerificationError(
                 "recomputation", f"{name} is {getattr(manifest, name)}; the releases give {value}"
             )
+    rebuilt = replace(rebuilt, role=stored.role)
     rebuilt_form = split_version(rebuilt)[0] if isinstance(stored, FileVersion) else rebuilt
     if rebuilt_form != stored or payload.release_count != logged.release_count:
         raise VerificationError(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
-    return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions, scan_version
+    return Recomputation(summary, len(payload.sites), statistics), definitions, scan_version
 
 
 def _select_exclusions(

@@ -4,8 +4,8 @@ import contextlib
 import functools
 import itertools
 import zlib
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -45,6 +45,7 @@ from egressgate.limits import (
     MAX_VERSION_RANGE_CHUNK_COUNT,
     MIN_LONG_UPLOAD_CHUNK_COUNT,
 )
+from egressgate.lineage.candidates import VersionState, check_selection, require_candidate
 from egressgate.lineage.manifest import Manifest, VersionEntry, verify_model
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.site_lineage import SiteLineage
@@ -76,6 +77,7 @@ class History:
     witness_urls: tuple[str, ...]  # Of the model log's egressgate witnesses.
     former_witness_urls: tuple[str, ...] = ()  # Of its earlier rosters. Sites may still use them.
     roster_counts: tuple[int, ...] = ()  # For each version, the number of rosters that precede it.
+    states: Mapping[int, VersionState] = field(default_factory=dict)  # By version, unless it is stable.
 
     @property
     def manifests(self) -> dict[int, Manifest]:
@@ -91,6 +93,19 @@ class History:
         if version is not None and not 1 <= version <= len(self.versions):
             raise NotFoundError(f"version must be between 1 and {len(self.versions)}, not {version}")
         return self.versions[-1 if version is None else version - 1]
+
+    def get_state(self, version: int) -> VersionState:
+        return self.states.get(version, "stable")
+
+    def select_model(self, version: int | None, *, is_candidate: bool = False) -> LoggedVersion:
+        """Return `version`, the undecided candidate, or by default the newest stable version."""
+        newest_state = self.get_state(len(self.versions))
+        check_selection(version, is_candidate=is_candidate)
+        if is_candidate:
+            require_candidate(newest_state)
+        elif version is None and newest_state != "stable":
+            version = len(self.versions) - 1
+        return self.get_version(version)
 
 
 class ModelLogClient:
@@ -136,6 +151,7 @@ class ModelLogClient:
             listing.items.extend(page.versions.items)
             listing.release_counts.extend(page.versions.release_counts)
             listing.optimizers.update(page.versions.optimizers)
+            listing.states.update(page.versions.states)
             if not page.has_more:
                 return msgspec.structs.replace(listing, checkpoint=page.versions.checkpoint)
         raise FormatError(f"the list of versions exceeds {MAX_PAGE_COUNT} pages")
@@ -175,6 +191,7 @@ class ModelLogClient:
                 if not witness.is_standard
             ),
             tuple(roster_counts),
+            reply.states,
         )
 
     async def fetch_stored_version(self, version: LoggedVersion) -> StoredVersion:

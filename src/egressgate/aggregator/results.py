@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.lineage.candidates import VersionState
 from egressgate.lineage.manifest import VersionKind
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.recipe import Recipe
@@ -21,6 +22,7 @@ class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     manifest_sha256: str
     logged_at: datetime.datetime
     recipe: Recipe | None
+    state: VersionState
 
 
 class VersionResult(VersionSummary, frozen=True, kw_only=True):
@@ -31,6 +33,8 @@ class VersionResult(VersionSummary, frozen=True, kw_only=True):
     # These two are None if a repeated label's merge has no report in the model log, so that they are unknown.
     deferred_sites: dict[str, str] | None  # The sites whose releases wait for the next version, and why.
     unchecked_sites: list[str] | None  # Too few of their witnesses are the vendor's to check their mirrors.
+    # Of a candidate: the sites that may run 0.6.0, whose default pull fails until the decision.
+    older_sites: list[str] = msgspec.field(default_factory=list)
 
 
 class SiteShare(msgspec.Struct, frozen=True):
@@ -85,7 +89,7 @@ class VersionDetail(VersionSummary, frozen=True, kw_only=True):
     excluded_releases: list[ListedRelease] | None = None
 
 
-def summarize_version(version: LoggedVersion) -> VersionSummary:
+def summarize_version(version: LoggedVersion, state: VersionState) -> VersionSummary:
     manifest = version.manifest
     return VersionSummary(
         version=manifest.version,
@@ -97,4 +101,5 @@ def summarize_version(version: LoggedVersion) -> VersionSummary:
         manifest_sha256=version.entry.manifest_sha256,
         logged_at=datetime.datetime.fromtimestamp(version.entry.time, datetime.UTC),
         recipe=version.recipe,
+        state=state,
     )

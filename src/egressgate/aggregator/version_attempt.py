@@ -8,9 +8,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequenc
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import asdict
+from msgspec import UNSET
+from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.deferrals import DeferralError
+from egressgate.aggregator.fleet import list_older_sites
 from egressgate.aggregator.merged_heads import report_merged_heads
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -23,6 +25,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.ledger.roster import Enrolment
+from egressgate.lineage.candidates import VersionRole, check_next_role
 from egressgate.lineage.manifest import LABEL_PATTERN, Manifest, find_reverting_version
 from egressgate.lineage.model_file import EMPTY_MODEL_FILES
 from egressgate.lineage.model_ledger import LoggedVersion
@@ -74,6 +77,7 @@ async def add_version(
     label: str,
     build_version: Callable[[VersionAttempt], Awaitable[BuiltVersion]],
     is_same_request: Callable[[LoggedVersion, FleetUsage, MergeReport | None], bool],
+    role: VersionRole | None = None,
 ) -> VersionResult:
     check_label(label)
     client = session.model_log_client
@@ -87,6 +91,7 @@ async def add_version(
             history = await client.fetch_history()
             if (logged := history.find_label(label)) is not None:
                 break
+            check_next_role(role, len(history.versions), history.get_state(len(history.versions)))
             own_payload = None  # The files of a rejected attempt would add to the peak memory.
             attempt = await start_attempt(session, history)
             located_enrolments, unreachable_shards = attempt.located_enrolments, attempt.unreachable_shards
@@ -98,6 +103,7 @@ async def add_version(
                     session, attempt.previous_sites, unreachable_shards, located_enrolments
                 )
                 raise
+            own_payload = replace(own_payload, role=role or UNSET)
             claims = list_claims(own_payload.sites, attempt.previous_sites)
             try:
                 if own_report is not None:
@@ -117,12 +123,15 @@ async def add_version(
             payload: FleetUsage = own_payload
         else:
             payload = await client.fetch_usage(logged)
-        summary = summarize_version(logged)
+        has_same_role = (
+            payload is own_payload or ((await client.fetch_stored_version(logged)).role or None) == role
+        )
+        summary = summarize_version(logged, history.get_state(logged.entry.version))
         is_merge = summary.kind == "merge"
         report = (
             own_report if payload is own_payload or not is_merge else await client.fetch_merge_report(logged)
         )
-    if not is_same_request(logged, payload, report):
+    if not has_same_role or not is_same_request(logged, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
     if payload is not own_payload:
         _refuse_revoked_label(history, client.history_chain, logged.manifest)
@@ -134,6 +143,9 @@ async def add_version(
         exclusion_counts=count_exclusions(payload),
         deferred_sites=report.deferred_sites if report else None if is_merge else {},
         unchecked_sites=report.unchecked_sites if report else None if is_merge else [],
+        older_sites=await list_older_sites(session, summary.logged_at.date())
+        if summary.state == "candidate"
+        else [],
     )
 
 

@@ -1,12 +1,16 @@
 """The operations that add a model version, and the dry run of a merge."""
 
-import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.deferrals import check_deferrals
+from egressgate.aggregator.merge_computation import (
+    compute_bounded_merge,
+    compute_merge,
+    inherit_recipe,
+    require_sites,
+)
 from egressgate.aggregator.merge_source import (
     create_reads,
     read_new_releases,
@@ -15,19 +19,18 @@ from egressgate.aggregator.merge_source import (
 )
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_download import fetch_plans_for_names, select_tensors
-from egressgate.aggregator.model_log_client import History, check_usage_size, select_overflowing_slots
+from egressgate.aggregator.model_log_client import check_usage_size
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.removed_sites import select_removed_sites, send_removals
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
+from egressgate.aggregator.stripe_reader import PayloadReadError
 from egressgate.aggregator.version_attempt import (
     BuiltVersion,
     VersionAttempt,
     add_version,
     check_label,
     count_exclusions,
-    open_parent,
     start_attempt,
 )
 from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdrawal
@@ -41,8 +44,9 @@ from egressgate.lineage.algorithms import (
     MERGE_ALGORITHM,
     PUBLISH_ALGORITHM,
 )
-from egressgate.lineage.manifest import Manifest, compute_staleness
-from egressgate.lineage.merge import ModelLimitError, compute_shares, resolve_recipe
+from egressgate.lineage.candidates import VersionRole
+from egressgate.lineage.manifest import Manifest
+from egressgate.lineage.merge import compute_shares
 from egressgate.lineage.model_file import build_initial_files, build_published_files, drop_tensors
 from egressgate.lineage.model_ledger import LoggedVersion
 from egressgate.lineage.model_metadata import WeightType
@@ -52,7 +56,6 @@ from egressgate.lineage.version_builder import (
     MergeInput,
     MergeOutput,
     VersionHeader,
-    build_merge,
     build_payload,
 )
 from egressgate.lineage.version_payload import FleetUsage
@@ -68,17 +71,21 @@ async def merge_releases(
     recipe: Recipe | None = None,
     excluded_sites: Collection[str] = (),
     max_input_bytes: int | None = None,
+    *,
+    is_candidate: bool = False,
+    min_site_count: int = 0,
 ) -> VersionResult:
     """Add a version that uses every delivered release that no earlier version has considered.
 
     Without `recipe`, it has the settings of the last unreverted merge and the default algorithm. Sites whose
     new leaves do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
+    It adds nothing unless `min_site_count` sites have an update that enters the step.
     """
     recipe, excluded = recipe and validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
     seen_withdrawals: defaultdict[int, set[RegisteredWithdrawal]] = defaultdict(set)  # By slot.
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
-        requested_recipe = recipe or await _inherit_recipe(session, attempt.history)
+        requested_recipe = recipe or await inherit_recipe(session, attempt.history)
         reads = await create_reads(session, attempt, requested_recipe)
         for read in reads:
             # Each withdrawal restarts the merge, so one site could otherwise prevent every version.
@@ -89,9 +96,9 @@ async def merge_releases(
             source = await read_new_releases(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
-            payload = (
-                await _compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
-            ).payload
+            output = await compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
+            require_sites(output, min_site_count)
+        payload = output.payload
         report = MergeReport(
             manifest_sha256=compute_digest(payload.manifest),
             requested_recipe=requested_recipe.manifest_recipe,
@@ -126,7 +133,7 @@ async def merge_releases(
             and replace(recipe.manifest_recipe, algorithm=recorded) == manifest.recipe
         )
 
-    result = await add_version(session, label, build_version, is_same_request)
+    result = await add_version(session, label, build_version, is_same_request, _select_role(is_candidate))
     if (chain := session.model_log_client.history_chain) and map_removals(chain.notes):
         # A shard may have lost them with all its disks. After a failure, the next merge sends them again.
         await send_removals(session, chain, CALL_TIMEOUT_SECONDS)
@@ -142,6 +149,7 @@ async def preview_merge(
     *,
     query_name: str | None = None,
     plan: Plan | None = None,
+    min_site_count: int = 0,
 ) -> tuple[MergePreview, bytes]:
     """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing.
 
@@ -155,12 +163,13 @@ async def preview_merge(
             if (logged := history.find_label(label)) is not None:
                 raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
             attempt = await start_attempt(session, history)
-            requested_recipe = recipe or await _inherit_recipe(session, history)
+            requested_recipe = recipe or await inherit_recipe(session, history)
             reads = await create_reads(session, attempt, requested_recipe)
             source = await read_new_releases(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
-        output = await _compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
+        output = await compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
+        require_sites(output, min_site_count)
         recipe = output.recipe
         updates = _list_updates(output, recipe)
     payload = output.payload
@@ -188,12 +197,18 @@ async def preview_merge(
         updates=updates,
     )
     async with session.limit_duration("the dry run"):
-        candidate = await select_tensors(session, payload.model, query_name, plan)
-    return preview, encode_preview(candidate, pin)
+        model = await select_tensors(session, payload.model, query_name, plan)
+    return preview, encode_preview(model, pin)
 
 
 async def merge_preview(
-    session: Session, label: str, preview: bytes, max_input_bytes: int | None = None
+    session: Session,
+    label: str,
+    preview: bytes,
+    max_input_bytes: int | None = None,
+    *,
+    is_candidate: bool = False,
+    min_site_count: int = 0,
 ) -> VersionResult:
     """Add the version that `preview_merge` returned as `preview`. Later releases wait for the next merge."""
     pin = decode_pin(preview)
@@ -210,11 +225,12 @@ async def merge_preview(
             source, later_reads = await read_pinned_releases(session, attempt, store, pin, max_input_bytes)
             recipe = validate_recipe(pin.recipe)
             try:
-                output = await _compute_merge(session, attempt, label, recipe, pin.excluded_sites, source)
+                output = await compute_merge(session, attempt, label, recipe, pin.excluded_sites, source)
             except PayloadReadError as error:
                 if isinstance(cause := (read := error.reads[0]).error, VerificationError):
                     raise VerificationError(cause.check, f"{read.enrolment.site}: {cause.detail}") from None
                 raise
+            require_sites(output, min_site_count)
         refuse_later_withdrawals(output.definitions, later_reads)
         used_sites = (usage for usage in output.payload.sites if usage.release_count)
         if removed_sites := select_removed_sites(session.model_log_client.history_chain, used_sites):
@@ -250,7 +266,7 @@ async def merge_preview(
             and _list_heads(payload) == pin.heads
         )
 
-    return await add_version(session, label, build_version, is_same_request)
+    return await add_version(session, label, build_version, is_same_request, _select_role(is_candidate))
 
 
 async def publish_model(
@@ -261,6 +277,7 @@ async def publish_model(
     plan: Plan | None = None,
     *,
     dropped_tensors: Collection[str] = (),
+    is_candidate: bool = False,
 ) -> VersionResult:
     """Add a version with weights that the vendor derived from `parent_version`, which must be the newest.
 
@@ -300,6 +317,7 @@ async def publish_model(
         label,
         build_version,
         lambda logged, *_: _identify_model(logged.manifest) == expected,
+        _select_role(is_candidate),
     )
 
 
@@ -326,7 +344,10 @@ async def initialize_model(
 
 async def revert_model(session: Session, label: str, version: int) -> VersionResult:
     """Add a version with the model of `version`. The releases merged since then are never used again."""
+    return await add_revert(session, label, version, None)
 
+
+async def add_revert(session: Session, label: str, version: int, role: VersionRole | None) -> VersionResult:
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         target = await session.model_log_client.fetch_files(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
@@ -338,80 +359,16 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
         label,
         build_version,
         lambda logged, *_: (logged.manifest.kind, logged.manifest.parent_version) == expected,
+        role,
     )
+
+
+def _select_role(is_candidate: bool) -> VersionRole | None:
+    return "candidate" if is_candidate else None
 
 
 def _identify_model(manifest: Manifest) -> tuple[str, int, str]:
     return manifest.reported_kind, manifest.parent_version, manifest.model_sha256
-
-
-async def _compute_bounded_merge(
-    session: Session,
-    attempt: VersionAttempt,
-    label: str,
-    recipe: Recipe,
-    excluded_sites: tuple[str, ...],
-    source: MergeInput,
-) -> MergeOutput:
-    """Defer each site whose streamed file cannot be read, or that does not fit the model or the record.
-
-    Only this function knows the final deferrals, which it adds to `attempt`.
-    """
-    releasing_sites = (attempt.enrolments[slot] for slot, site in source.sites.items() if site.release_count)
-    removed_sites = select_removed_sites(session.model_log_client.history_chain, releasing_sites)
-    recorded_sites = tuple(sorted(removed_sites.union(excluded_sites)))
-    # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
-    while True:
-        check_deferrals(attempt.deferrals, set(excluded_sites) - removed_sites, source)
-        recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)
-        try:
-            output = await _compute_merge(session, attempt, label, recorded_recipe, recorded_sites, source)
-        except PayloadReadError as error:
-            attempt.deferrals.update((read.enrolment.site, read.error or error) for read in error.reads)
-            attempt.unchecked_sites[:] = [
-                site
-                for site in attempt.unchecked_sites
-                if site not in {read.enrolment.site for read in error.reads}
-            ]
-            source = source.omit_sites({read.slot for read in error.reads})
-            continue
-        except ModelLimitError as error:
-            slots, reason = error.slots, str(error)
-            source = source.omit_sites(slots)
-        else:
-            slots = select_overflowing_slots(output.payload)
-            if not slots or not (source := source.omit_sites(slots)).definitions:
-                return output  # If it is too large, `check_usage_size` refuses it.
-            reason = (
-                "its excluded releases do not fit in this version's record; merge again under another label"
-            )
-        attempt.deferrals.update(
-            (attempt.enrolments[slot].site, InputError(reason)) for slot in sorted(slots)
-        )
-
-
-async def _compute_merge(
-    session: Session,
-    attempt: VersionAttempt,
-    label: str,
-    recipe: Recipe,
-    excluded_sites: tuple[str, ...],
-    source: MergeInput,
-) -> MergeOutput:
-    if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
-        raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
-    parent_version = attempt.version - 1
-    header = VersionHeader(
-        attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe, excluded_sites
-    )
-    staleness = compute_staleness(attempt.history.manifests, parent_version, recipe.algorithm)
-    async with (
-        session.limit_duration("computing the version"),
-        open_parent(session, attempt.history, parent_version) as parent,
-    ):
-        return await build_merge(
-            header, source, parent, staleness, functools.partial(run_scan, session, source)
-        )
 
 
 def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:
@@ -441,29 +398,3 @@ def _list_updates(output: MergeOutput, recipe: Recipe) -> list[UpdatePreview]:
         )
         for digest, shares in compute_shares(output.definitions, recipe).items()
     ]
-
-
-async def _inherit_recipe(session: Session, history: History) -> Recipe:
-    """Return the settings of the last merge that no revert has discarded."""
-    merges = [each for each in history.versions if each.manifest.recipe and not each.manifest.is_published]
-    next_version = len(history.versions)
-    while next_version and (version := history.get_version(next_version)) not in merges:
-        manifest = version.manifest
-        next_version = manifest.parent_version if manifest.kind == "revert" else manifest.version - 1
-    if next_version:
-        return await _read_requested_recipe(session, version)
-    if merges and await _read_requested_recipe(session, merges[-1]) != Recipe():
-        raise InputError("every earlier merge is reverted, so this one inherits no recipe; pass --recipe")
-    return Recipe()
-
-
-async def _read_requested_recipe(session: Session, merge: LoggedVersion) -> Recipe:
-    """The witnessed manifest decides. The unsigned report only undoes a `max_staleness` that was raised."""
-    recipe = merge.recipe or Recipe()
-    if recipe.rules.counts_published_versions and (
-        report := await session.model_log_client.fetch_merge_report(merge)
-    ):
-        recipe = replace(
-            recipe, max_staleness=min(recipe.max_staleness, report.requested_recipe.max_staleness)
-        )
-    return replace(recipe, algorithm=MERGE_ALGORITHM)

@@ -11,6 +11,7 @@ from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.lineage.candidates import VersionState
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.transport.rpc import Endpoint
 
@@ -50,6 +51,7 @@ class LineagePage(Message, frozen=True, kw_only=True):
 
 class ModelRequest(ChainRequest, frozen=True, kw_only=True):
     version: ModelVersion
+    accepts_unstable: bool = False  # Otherwise an undecided or rejected candidate is refused.
 
 
 class ModelChunksRequest(ModelRequest, frozen=True, kw_only=True):
@@ -61,6 +63,11 @@ class ModelDescription(Message, frozen=True, kw_only=True):
     file: PayloadFile  # Its `sha256` must be the manifest's `model_sha256`.
 
 
+class ModelAdvice(ModelDescription, frozen=True, kw_only=True):
+    state: VersionState = "stable"
+    is_default: bool = True  # Otherwise the requesting site should run the version's parent.
+
+
 # Unsigned, because the caller verifies the contents.
 READ_MODEL_HEAD = Endpoint(
     "/v1/model-head", ModelHeadRequest, ModelHead, headers=((PENDING_VERSION_HEADER, "1"),)
@@ -70,7 +77,8 @@ READ_ROSTER_COUNT = Endpoint(
 )
 # Any verified replica. One that lacks the entry answers UnavailableError, so the client tries another.
 READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
-# UpgradeNeededError for a model that release 0.6.0 cannot read. The second path describes that too.
+# UpgradeNeededError for a model that release 0.6.0 cannot read, which the second path describes too.
+# For an undecided candidate, only the leader answers the second.
 DESCRIBE_MODEL = Endpoint("/v1/model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
-DESCRIBE_ANY_MODEL = Endpoint("/v1/any-model-file", ModelRequest, ModelDescription, MAX_ROSTER_CHAIN_BYTES)
+DESCRIBE_ANY_MODEL = Endpoint("/v1/any-model-file", ModelRequest, ModelAdvice, MAX_ROSTER_CHAIN_BYTES)
 READ_MODEL_CHUNKS = Endpoint("/v1/model-chunks", ModelChunksRequest, Chunks, MAX_ROSTER_CHAIN_BYTES)

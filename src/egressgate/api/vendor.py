@@ -27,6 +27,7 @@ from egressgate.ledger.erasure import ErasedWindows
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_REQUEST_BYTES, MAX_VERSION_RANGE_CHUNK_COUNT
+from egressgate.lineage.candidates import VersionState
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
@@ -202,6 +203,7 @@ class VersionList(Message, frozen=True, kw_only=True, omit_defaults=True):
     items: list[LineageItem]  # Every entry up to `checkpoint`, without usage records.
     release_counts: list[int]  # From version 1.
     optimizers: dict[int, OptimizerSettings] = msgspec.field(default_factory=dict)  # By version.
+    states: dict[int, VersionState] = msgspec.field(default_factory=dict)  # By version, unless it is stable.
 
 
 class VersionPageRequest(Message, frozen=True, kw_only=True):

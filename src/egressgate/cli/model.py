@@ -7,7 +7,7 @@ import typer
 
 from egressgate.aggregator.results import ListedRelease, VersionDetail
 from egressgate.aggregator.session import run_operation
-from egressgate.cli import model_changes
+from egressgate.cli import model_candidates, model_changes
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -53,6 +53,16 @@ app.command(
 app.command(
     "revert", epilog=format_example("egressgate model revert 7 --label undo-w08 --config operator.toml")
 )(model_changes.revert_to_version)
+app.command(
+    "rollout",
+    epilog=format_example("egressgate model rollout 8 --site acme --site initech --config operator.toml"),
+)(model_candidates.roll_out_version)
+app.command("promote", epilog=format_example("egressgate model promote 8 --config operator.toml"))(
+    model_candidates.promote_version
+)
+app.command("reject", epilog=format_example("egressgate model reject 8 --config operator.toml"))(
+    model_candidates.reject_version
+)
 app.command("recover", epilog=format_example("egressgate model recover --config operator.toml"))(
     recover_model
 )
@@ -69,12 +79,13 @@ def list_models(
 
     versions = run_operation(config, list_versions, timeout_seconds)
     table = format_table(
-        ("VERSION", "LABEL", "KIND", "PARENT", "RELEASES", "LOGGED (UTC)", "MODEL SHA-256"),
+        ("VERSION", "LABEL", "KIND", "STATE", "PARENT", "RELEASES", "LOGGED (UTC)", "MODEL SHA-256"),
         [
             (
                 item.version,
                 item.label,
                 item.kind,
+                item.state,
                 item.parent_version or None,
                 item.release_count,
                 f"{item.logged_at:%Y-%m-%d %H:%M}",
@@ -83,7 +94,13 @@ def list_models(
             for item in versions
         ],
     )
-    print_result({"versions": versions}, table if versions else "There is no model version yet.", is_json)
+    result: dict[str, object] = {"versions": versions}
+    if versions and versions[-1].state == "candidate":
+        from egressgate.aggregator.candidates import fetch_rollout
+
+        result["rollout_sites"] = sites = run_operation(config, fetch_rollout, timeout_seconds)
+        table += f"\n\n{model_candidates.describe_rollout(len(versions), sites)}"
+    print_result(result, table if versions else "There is no model version yet.", is_json)
 
 
 @app.command("show", epilog=format_example("egressgate model show 7 --releases --config operator.toml"))
@@ -143,6 +160,7 @@ app.command(
     epilog=format_example(
         "egressgate model pull --output model.safetensors --config auditor.toml",
         "egressgate model pull --query adapter --output adapter_model.safetensors --config auditor.toml",
+        "egressgate model pull --candidate --output candidate.safetensors --config auditor.toml",
         "egressgate model pull --version 7 --output model.safetensors --config operator.toml",
     ),
 )(pull_model)
@@ -157,6 +175,7 @@ def _select_version(argument: int | None, option: int | None) -> int | None:
 def _format_detail(detail: VersionDetail) -> str:
     fields = {
         "Kind": detail.kind,
+        "State": detail.state,
         "Logged": f"{detail.logged_at:%Y-%m-%d %H:%M:%S} UTC",
         "Parent": detail.parent_version or None,
         "Inherited by": ", ".join(map(str, detail.inherited_by)) or None,

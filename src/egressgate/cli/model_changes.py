@@ -1,5 +1,6 @@
 """The subcommands of `egressgate model` that add a version. They import NumPy on use."""
 
+import functools
 from pathlib import Path
 from typing import Annotated
 
@@ -35,6 +36,9 @@ _MAX_PREVIEW_BYTES = 2 * MAX_MODEL_BYTES  # A model, and metadata with each site
 LabelOption = Annotated[
     str, typer.Option("--label", help="Names the version for every site. Repeating a label adds nothing.")
 ]
+CandidateOption = Annotated[
+    bool, typer.Option("--candidate", help="No site pulls the version by default until `model promote`.")
+]
 
 
 @display_progress()
@@ -61,12 +65,19 @@ def merge_model(
             help="Sites whose releases do not fit wait for the next merge. No limit by default.",
         ),
     ] = None,
+    min_site_count: Annotated[
+        int,
+        typer.Option(
+            "--min-sites", metavar="N", min=0, help="Exit with 75 unless N sites' updates enter the step."
+        ),
+    ] = 0,
+    is_candidate: CandidateOption = False,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show each site's share of the step, and publish nothing.")
     ] = False,
     output_file: Annotated[
         Path | None,
-        typer.Option("--output", metavar="FILE", help="With --dry-run, write the candidate model."),
+        typer.Option("--output", metavar="FILE", help="With --dry-run, write the model."),
     ] = None,
     query_name: QueryOption = None,
     plan_file: QueryPlanOption = None,
@@ -91,11 +102,13 @@ def merge_model(
             "--pin has the dry run's parameters, so it takes no --recipe, --exclude-site or --dry-run"
         )
     recipe = load_config(recipe_file, Recipe) if recipe_file else None
-    arguments = (label, recipe, excluded_sites or (), max_input_bytes)
     if is_dry_run:
+        arguments = (label, recipe, excluded_sites or (), max_input_bytes)
         preview, model = run_operation(
             config,
-            lambda session: preview_merge(session, *arguments, query_name=query_name, plan=plan),
+            lambda session: preview_merge(
+                session, *arguments, query_name=query_name, plan=plan, min_site_count=min_site_count
+            ),
             timeout_seconds,
         )
         if output_file is not None:
@@ -104,11 +117,20 @@ def merge_model(
         return
     if pin_file is not None:
         pinned = strip_tensors(_read_model_file(pin_file, _MAX_PREVIEW_BYTES))
-        result = run_operation(
-            config, lambda session: merge_preview(session, label, pinned, max_input_bytes), timeout_seconds
-        )
+        merge = functools.partial(merge_preview, label=label, preview=pinned, max_input_bytes=max_input_bytes)
     else:
-        result = run_operation(config, lambda session: merge_releases(session, *arguments), timeout_seconds)
+        merge = functools.partial(
+            merge_releases,
+            label=label,
+            recipe=recipe,
+            excluded_sites=excluded_sites or (),
+            max_input_bytes=max_input_bytes,
+        )
+    result = run_operation(
+        config,
+        lambda session: merge(session, is_candidate=is_candidate, min_site_count=min_site_count),
+        timeout_seconds,
+    )
     _print_new_version(result, is_json)
     migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
@@ -168,6 +190,7 @@ def publish_weights(
         list[str] | None,
         typer.Option("--drop-tensor", metavar="NAME", help="Remove this tensor of the parent. Repeatable."),
     ] = None,
+    is_candidate: CandidateOption = False,
     timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -179,7 +202,13 @@ def publish_weights(
     result = run_operation(
         config,
         lambda session: publish_model(
-            session, label, model, parent_version, plan, dropped_tensors=dropped_tensors or ()
+            session,
+            label,
+            model,
+            parent_version,
+            plan,
+            dropped_tensors=dropped_tensors or (),
+            is_candidate=is_candidate,
         ),
         timeout_seconds,
     )
@@ -234,7 +263,19 @@ def _print_new_version(result: VersionResult, is_json: bool) -> None:
     state = "exists already" if result.duplicate else "is logged"
     title = f"Version {result.version} ({result.label}) {state}: "
     title += f"{result.kind}, {result.release_count:,} releases."
-    print_result(result, "\n".join([title, *_list_details(result)]), is_json)
+    lines = [title, *_list_details(result)]
+    if result.state == "candidate":
+        lines.append(
+            "It is a candidate. Decide with `egressgate model promote` or `egressgate model reject`."
+        )
+    elif result.state == "rejected":
+        lines.append("It was a candidate, and is rejected.")
+    if result.older_sites:
+        print_progress(
+            f"warning: these sites may run 0.6.0, whose `model pull` needs --version {result.parent_version} "
+            f"until that decision: {', '.join(result.older_sites)}"
+        )
+    print_result(result, "\n".join(lines), is_json)
 
 
 def _print_preview(preview: MergePreview, output_file: Path | None, is_json: bool) -> None:
@@ -258,7 +299,7 @@ def _print_preview(preview: MergePreview, output_file: Path | None, is_json: boo
     if rows:
         lines += ["", format_table(("QUERY", "DEFINITION", "SITE", "SHARE OF DATA", "SHARE OF STEP"), rows)]
     if output_file is not None:
-        lines += ["", f"The candidate is in {output_file}. To publish it, merge with --pin and that file."]
+        lines += ["", f"The model is in {output_file}. To publish it, merge with --pin and that file."]
     print_result({**msgspec.structs.asdict(preview), "output": output_file}, "\n".join(lines), is_json)
 
 

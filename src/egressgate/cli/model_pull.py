@@ -34,7 +34,12 @@ def pull_model(
     output_file: Annotated[
         Path, typer.Option("--output", metavar="FILE", help="The safetensors file to write.")
     ],
-    version: Annotated[int | None, typer.Option(metavar="N", min=1, help="The newest by default.")] = None,
+    version: Annotated[
+        int | None, typer.Option(metavar="N", min=1, help="By default, the one that the vendor advises.")
+    ] = None,
+    is_candidate: Annotated[
+        bool, typer.Option("--candidate", help="The undecided candidate, to evaluate it.")
+    ] = False,
     query_name: QueryOption = None,
     plan_file: QueryPlanOption = None,
     timeout_seconds: AuditTimeoutOption = None,
@@ -47,7 +52,9 @@ def pull_model(
     plan = read_query_plan(query_name, plan_file)
     is_operator = load_config(config, AuditorOrOperatorConfig).registry_directory is not None
     pull = _pull_as_operator if is_operator else _pull_as_auditor
-    manifest, model, manifests = run_event_loop(pull(config, version, query_name, plan, timeout_seconds))
+    manifest, model, manifests = run_event_loop(
+        pull(config, version, is_candidate, query_name, plan, timeout_seconds)
+    )
     reverted_by = find_reverting_version(manifests, manifest.version)
     if reverted_by is not None:
         print_progress(
@@ -72,6 +79,7 @@ def pull_model(
 async def _pull_as_auditor(
     config_file: Path,
     version: int | None,
+    is_candidate: bool,
     query_name: str | None,
     plan: Plan | None,
     timeout_seconds: float | None,
@@ -81,7 +89,7 @@ async def _pull_as_auditor(
         limit_duration(timeout_seconds) as request_timeout_seconds,
     ):
         manifest, model = await auditor.pull_model(
-            version, request_timeout_seconds, query_name=query_name, plan=plan
+            version, request_timeout_seconds, is_candidate=is_candidate, query_name=query_name, plan=plan
         )
         return manifest, model, auditor.list_manifests()
 
@@ -89,6 +97,7 @@ async def _pull_as_auditor(
 async def _pull_as_operator(
     config_file: Path,
     version: int | None,
+    is_candidate: bool,
     query_name: str | None,
     plan: Plan | None,
     timeout_seconds: float | None,
@@ -98,6 +107,6 @@ async def _pull_as_operator(
         session.limit_duration("reading the model"),
     ):
         history = await session.model_log_client.fetch_history()
-        logged = history.get_version(version)
+        logged = history.select_model(version, is_candidate=is_candidate)
         model = await download_model(session, logged, query_name, plan)
     return logged.manifest, model, history.manifests

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from egressgate.aggregator.session import run_operation
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
@@ -24,12 +25,19 @@ def recover_model(
     version 0.1.0 gets its mirror.
     """
     from egressgate.admin.model_mirror import recover_model_log
+    from egressgate.aggregator.inspection import list_versions
 
     result = recover_model_log(config, timeout_seconds)
     text = (
         f"{result.refilled_count} entries were copied back from the mirror. "
         f"The model log is complete, with {result.version_count} versions."
     )
+    versions = run_operation(config, list_versions, timeout_seconds)
+    if versions and versions[-1].state != "stable":
+        print_progress(
+            f"warning: version {len(versions)} is a candidate. A restore ends its rollout and can lose its "
+            "decision, so repeat `model rollout`, `model promote` or `model reject`"
+        )
     print_result(result, text, is_json)
 
 

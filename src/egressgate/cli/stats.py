@@ -20,6 +20,7 @@ from egressgate.cli.common import (
     create_app,
     format_example,
     format_table,
+    print_progress,
     print_result,
 )
 from egressgate.cli.progress import display_progress
@@ -60,13 +61,14 @@ RATIO_DIGIT_COUNT = 4
 DIGEST_DIGIT_COUNT = 8
 MAX_TABLE_VALUE_COUNT = 65_536
 
-app = create_app("Export the statistics that model versions merged.")
+app = create_app("Export the fleet's statistics.")
 
 
 @app.command(
     "export",
     epilog=format_example(
         "egressgate stats export --csv week.csv --config operator.toml",
+        "egressgate stats export --pending --config operator.toml",
         "egressgate stats export --from 2 --to 14 --ratio accepted-by-clause/tasks --config operator.toml",
     ),
 )
@@ -79,6 +81,9 @@ def show_statistics(
     first_version: Annotated[
         int | None, typer.Option("--from", metavar="N", help="Combine the versions from N to --to.")
     ] = None,
+    is_pending: Annotated[
+        bool, typer.Option("--pending", help="Use the delivered releases that no version has merged yet.")
+    ] = False,
     ratios: Annotated[
         list[str] | None,
         typer.Option("--ratio", metavar="QUERY/QUERY", help="Divide one query by another. Repeatable."),
@@ -104,24 +109,27 @@ def show_statistics(
     is_json: JsonOption = False,
 ) -> None:
     """Show each query's fleet-wide values, with confidence intervals and site coverage."""
-    from egressgate.aggregator.statistics_export import export_statistics
+    from egressgate.aggregator.statistics_export import export_pending_statistics, export_statistics
     from egressgate.lineage.statistics import CONFIDENCE_LEVEL
 
     pairs = [_parse_ratio(text) for text in ratios or ()]
     has_updates = first_version is None if include_updates is None else include_updates
+    options = {"include_updates": has_updates, "include_wide_values": bool(include_updates)}
+    if is_pending and (first_version, last_version) != (None, None):
+        raise InputError("--pending selects releases that are in no version, so it takes no --from or --to")
     result = run_operation(
         config,
-        lambda session: export_statistics(
-            session,
-            first_version,
-            last_version,
-            pairs,
-            include_updates=has_updates,
-            include_wide_values=bool(include_updates),
-            allow_partial=allow_partial,
+        lambda session: (
+            export_pending_statistics(session, pairs, **options)
+            if is_pending
+            else export_statistics(
+                session, first_version, last_version, pairs, allow_partial=allow_partial, **options
+            )
         ),
         timeout_seconds,
     )
+    for site, reason in result.deferred_sites.items():
+        print_progress(f"warning: these figures omit releases of {site}: {reason}")
     if csv_file is not None:
         with open_output_file(csv_file, keeps_permissions=True) as file:
             _write_csv(codecs.getwriter("utf-8")(file), result, is_by_base_version)
@@ -230,6 +238,7 @@ def _format_interval(interval: Sequence[float], min_digit_count: int) -> str:
 
 def _format_export(result: "StatisticsExport") -> str:
     versions = f"Versions {result.first_version} to" if result.first_version < result.version else "Version"
+    title = "Not merged yet" if result.is_pending else f"{versions} {result.version} ({result.label})"
     header = (
         "QUERY",
         "LABEL",
@@ -241,7 +250,7 @@ def _format_export(result: "StatisticsExport") -> str:
         "BASE VERSION",
     )
     parts = [
-        f"{versions} {result.version} ({result.label}): {result.release_count:,} releases",
+        f"{title}: {result.release_count:,} releases",
         *(
             f"PARTIAL: these figures omit erased inputs of version {each.version}: {each.format_text()}"
             for each in result.erased_inputs

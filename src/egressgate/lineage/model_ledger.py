@@ -10,6 +10,7 @@ from egressgate.errors import FormatError, VerificationError
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.log_state import Entry, Leaf, LogState, compute_payload_digest
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.lineage.candidates import VersionRole
 from egressgate.lineage.manifest import (
     Manifest,
     VersionEntry,
@@ -94,6 +95,7 @@ class LoggedVersion(msgspec.Struct, frozen=True):
     manifest: Manifest
     release_count: int
     optimizer: OptimizerSettings | None = None
+    role: VersionRole | None = None  # The operator's listing has each version's state instead.
 
     @property
     def recipe(self) -> Recipe | None:
@@ -135,9 +137,8 @@ class ModelLedger(LogState, kw_only=True):
             verify_model_digest(manifest, compute_digest(version.model))
             if version.format > 1:
                 verify_state_digest(version.model, compute_payload_digest(version.optimizer_state or b""))
-        self.versions += (
-            LoggedVersion(self.size, entry, manifest, version.release_count, version.optimizer or None),
-        )
+        optimizer, role = version.optimizer or None, version.role or None
+        self.versions += (LoggedVersion(self.size, entry, manifest, version.release_count, optimizer, role),)
         self.sites = None
 
 

@@ -49,6 +49,7 @@ def split_version(payload: VersionPayload) -> tuple[FileVersion, dict[PayloadFil
         release_count=payload.release_count,
         optimizer=payload.optimizer or None,
         payload_files=files,
+        role=payload.role,
     )
     return version, dict(zip(version.payload_files, contents, strict=True))
 

@@ -94,25 +94,8 @@ async def build_merge(
     """To recompute a logged version, pass the reasons of its exclusions."""
     recipe = header.recipe or Recipe()
 
-    # 1. The owner's withdrawals, the operator's exclusions, and lost and erased payloads.
-    selection = Selection(dict(source.definitions))
-    withdrawals = {
-        slot: items
-        for slot, site in source.sites.items()
-        if (items := site.withdrawals + site.week_withdrawals)
-    }
-    excluded_sites = set(header.excluded_sites)
-    excluded_slots = [cursor.slot for cursor in source.cursors if cursor.site in excluded_sites]
-    for definition in source.definitions.values():
-        remainder = selection.exclude_rows(definition, definition.find_withdrawn(withdrawals), "withdrawn")
-        remainder = selection.exclude_rows(
-            remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site"
-        )
-        selection.exclude_rows(remainder, remainder.find_lost(source.sites), "payload-lost")
-    _apply_earlier_entries(selection, source.sites, recipe)
-    erased = {slot: site.erased_positions for slot, site in source.sites.items() if site.erased_positions}
-    for definition in list(selection.definitions.values()) if erased else ():
-        selection.exclude_rows(definition, definition.find_positions(erased), "erased")
+    # 1. The exclusions that no recipe can waive.
+    selection = select_permitted_releases(source, header.excluded_sites, recipe)
 
     # 2. The recipe's exclusions.
     model, max_model_bytes = parent.model_prefix, None
@@ -137,6 +120,30 @@ async def build_merge(
     files = check_file_sizes(compute_model(definitions, await parent.files, recipe, streamed_means, new_type))
     payload = build_payload(header, source, files, statistics_sha256, selection.exclusions)
     return MergeOutput(payload, recipe, statistics, definitions)
+
+
+def select_permitted_releases(
+    source: MergeInput, excluded_sites: Collection[str], recipe: Recipe
+) -> Selection:
+    """Exclude the releases that are withdrawn, lost or erased, and those of `excluded_sites`."""
+    selection = Selection(dict(source.definitions))
+    withdrawals = {
+        slot: items
+        for slot, site in source.sites.items()
+        if (items := site.withdrawals + site.week_withdrawals)
+    }
+    excluded_slots = [cursor.slot for cursor in source.cursors if cursor.site in excluded_sites]
+    for definition in source.definitions.values():
+        remainder = selection.exclude_rows(definition, definition.find_withdrawn(withdrawals), "withdrawn")
+        remainder = selection.exclude_rows(
+            remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site"
+        )
+        selection.exclude_rows(remainder, remainder.find_lost(source.sites), "payload-lost")
+    _apply_earlier_entries(selection, source.sites, recipe)
+    erased = {slot: site.erased_positions for slot, site in source.sites.items() if site.erased_positions}
+    for definition in list(selection.definitions.values()) if erased else ():
+        selection.exclude_rows(definition, definition.find_positions(erased), "erased")
+    return selection
 
 
 def _refuse_full_model(selection: Selection, source: MergeInput) -> None:

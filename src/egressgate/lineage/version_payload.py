@@ -10,6 +10,7 @@ import msgspec
 from egressgate.errors import FormatError
 from egressgate.ledger.canonical import Count, Digest, Name
 from egressgate.ledger.payload_file import PayloadFile
+from egressgate.lineage.candidates import VersionRole
 from egressgate.lineage.manifest import FormatHeader
 from egressgate.lineage.recipe import OptimizerSettings
 from egressgate.lineage.usage import UsageRange
@@ -93,6 +94,7 @@ class VersionPayload(FleetUsage, frozen=True, kw_only=True):
     # Format 1 lacks these. Only a merge has `optimizer`, a copy of its model's metadata for listings.
     optimizer: OptimizerSettings | msgspec.UnsetType = msgspec.UNSET
     optimizer_state: bytes | msgspec.UnsetType = msgspec.UNSET
+    role: VersionRole | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def files(self) -> ModelFiles:
@@ -110,6 +112,7 @@ class FileVersion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     payload_files: Annotated[
         tuple[PayloadFile, ...], msgspec.Meta(min_length=2, max_length=2 + MAX_STATE_PART_COUNT)
     ]
+    role: VersionRole | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def usage_file(self) -> PayloadFile:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
+from egressgate.api.candidates import CHANGE_CANDIDATE
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_SITE_WITHDRAWALS,
@@ -38,6 +39,7 @@ from egressgate.lineage.model_ledger import (
 )
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.access import ModelLogAccess
+from egressgate.modellog.candidates import CANDIDATES_FEATURE, CandidateRegistry
 from egressgate.modellog.merge_reports import add_report_routes
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.pages import select_page
@@ -84,7 +86,7 @@ class ModelLogService:
             ModelLedger,
             environment,
             peers,
-            (*_BASE_FEATURES, _LONG_RANGES_FEATURE),
+            (*_BASE_FEATURES, _LONG_RANGES_FEATURE, CANDIDATES_FEATURE),
         )
         self.log.peer_files.get_max_range_length = self._get_max_range_length
         self._access = ModelLogAccess(self.log)
@@ -95,7 +97,10 @@ class ModelLogService:
         self._versions = VersionReader(self.log)
         self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key, self._versions)
         self._withdrawals = WithdrawalRegistry(self.log, self._rosters, self._versions)
-        self._writer = VersionWriter(self.log, self._mirror, self._versions, self._withdrawals)
+        self._candidates = CandidateRegistry(self.log, self._proposals.revisions)
+        self._writer = VersionWriter(
+            self.log, self._mirror, self._versions, self._withdrawals, self._candidates
+        )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
             self._serve_request,
@@ -104,6 +109,7 @@ class ModelLogService:
                 vendor.RESERVE_SLOT,
                 vendor.RECOVER_MODEL_LOG,
                 CHANGE_ROSTER,
+                CHANGE_CANDIDATE,
                 UPDATE_PROPOSAL_PAGE,
                 RAISE_PROPOSAL_SERIALS,
                 CONFIRM_PROPOSALS,
@@ -143,6 +149,7 @@ class ModelLogService:
             "is_awaiting_recovery": float(self.log.restore_check.needs_recovery),
             "model_log_has_mirror": float(self._mirror.has_mirror),
             "model_log_mirror_size": self._mirror.mirror_size,
+            "model_candidate_timestamp_seconds": self._candidates.get_undecided_time(),
             "model_version": len(versions),
             "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
         }
@@ -207,12 +214,13 @@ class ModelLogService:
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._rosters.read_stored_chain, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         self._proposals.add_routes(router)
+        self._candidates.add_routes(router)
         self._ingest_nodes.add_routes(router)
         if reply_key is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._rosters.admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.DESCRIBE_MODEL, self._describe_older_model, *options)
-            router.add_signed(model_log.DESCRIBE_ANY_MODEL, self._describe_model, *options)
+            router.add_signed(model_log.DESCRIBE_ANY_MODEL, self._advise_model, *options)
             router.add_signed(model_log.READ_MODEL_CHUNKS, self._read_model_chunks, *options)
             router.add_signed(READ_SITE_WITHDRAWALS, self._withdrawals.read_site_withdrawals, *options)
             add_signed_read_route(
@@ -249,6 +257,11 @@ class ModelLogService:
             items=items,
             release_counts=[item.release_count for item in selected],
             optimizers={item.entry.version: item.optimizer for item in selected if item.optimizer},
+            states={
+                item.entry.version: state
+                for item in selected
+                if (state := self._candidates.get_state(item)) != "stable"
+            },
         )
         return vendor.VersionPage(versions=listing, has_more=len(items) < len(indexes))
 
@@ -311,19 +324,31 @@ class ModelLogService:
                 items[index] = replace(items[index], record=record, proof=proof)
         return model_log.LineagePage(items=list(items.values()))
 
-    async def _authorize_pull(self, request: model_log.ModelRequest, signer: VerifierKey) -> None:
+    async def _authorize_pull(self, request: model_log.ModelRequest, signer: VerifierKey) -> LoggedVersion:
         """A replica that has a version from after a removal also has the removal, which is in its log."""
         await self._rosters.confirm_reader(request, signer)
         enrolment = verify_chain(request.expand_notes(self._rosters.find_chain)).enrolment
         if removal := find_removal(self.log.store.state.chain, enrolment.origin):
             removal.check_pull(enrolment.site, request.version)
+        version = self._find_version(request.version)
+        if not request.accepts_unstable:
+            await self._candidates.require_stable(version)
+        return version
 
     async def _describe_model(
         self, request: model_log.ModelRequest, signer: VerifierKey
     ) -> model_log.ModelDescription:
-        await self._authorize_pull(request, signer)
-        file = await self._versions.describe_model(self._find_version(request.version))
+        file = await self._versions.describe_model(await self._authorize_pull(request, signer))
         return model_log.ModelDescription(file=file)
+
+    async def _advise_model(
+        self, request: model_log.ModelRequest, signer: VerifierKey
+    ) -> model_log.ModelAdvice:
+        version = await self._authorize_pull(request, signer)
+        slot = verify_chain(request.expand_notes(self._rosters.find_chain)).enrolment.slot or 0
+        state, is_default = await self._candidates.advise_site(version, slot)
+        file = await self._versions.describe_model(version)
+        return model_log.ModelAdvice(file=file, state=state, is_default=is_default)
 
     async def _describe_older_model(
         self, request: model_log.ModelRequest, signer: VerifierKey
@@ -338,8 +363,7 @@ class ModelLogService:
 
     async def _read_model_chunks(self, request: model_log.ModelChunksRequest, signer: VerifierKey) -> Chunks:
         """For a worker that cannot read the chunks, because they are damaged or inside a record."""
-        await self._authorize_pull(request, signer)
-        version, chunks = self._find_version(request.version), range(request.start, request.end)
+        version, chunks = await self._authorize_pull(request, signer), range(request.start, request.end)
         return Chunks(data=await self._versions.read_model_chunks(version, chunks))
 
     def _get_checkpoint(self) -> StoreCheckpoint:

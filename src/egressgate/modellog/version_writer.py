@@ -11,6 +11,7 @@ from egressgate.errors import ConflictError, NotFoundError, UnavailableError, Ve
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
+from egressgate.lineage.candidates import VersionRole
 from egressgate.lineage.manifest import Manifest, decode_manifest
 from egressgate.lineage.model_ledger import ModelLedger, build_version_leaf, verify_usage
 from egressgate.lineage.model_metadata import verify_state_digest
@@ -22,6 +23,7 @@ from egressgate.lineage.version_payload import (
     combine_state_digests,
     decode_version_payload,
 )
+from egressgate.modellog.candidates import CANDIDATES_FEATURE, CandidateRegistry
 from egressgate.modellog.mirror import ModelMirror
 from egressgate.modellog.usage_evidence import require_evidence
 from egressgate.modellog.version_reader import VersionReader
@@ -41,7 +43,9 @@ class VersionWriter:
         mirror: ModelMirror,
         reader: VersionReader,
         withdrawals: WithdrawalRegistry,
+        candidates: CandidateRegistry,
     ) -> None:
+        self._candidates = candidates
         self._log = log
         self._mirror = mirror
         self._reader = reader
@@ -75,6 +79,8 @@ class VersionWriter:
         with refuse_invalid_entry():
             stored = await self._run_in_worker(lambda: decode_version_payload(request.payload))
             manifest = decode_manifest(stored.manifest)
+        if stored.role:
+            await log.features.require_feature(CANDIDATES_FEATURE)
         files = stored.payload_files if isinstance(stored, FileVersion) else ()
         with log.payloads.hold_files(files):
             # 1. The version is valid, and a majority and the mirror have its files, so a full disk cannot
@@ -89,7 +95,7 @@ class VersionWriter:
                     await self._mirror.stage_files(files)
                 await log.replicate_files(files, CALL_TIMEOUT_SECONDS)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.
-            index = await self._commit_version(request.payload, manifest, usage)
+            index = await self._commit_version(request.payload, manifest, stored.role or None, usage)
         # 3. The mirror stores the leaf, and the witnesses cosign.
         return await log.acknowledge_leaf(index)
 
@@ -124,7 +130,9 @@ class VersionWriter:
         await require_evidence(self._log, self._mirror, usage.sites, cursors, evidence)
         return usage
 
-    async def _commit_version(self, payload: bytes, manifest: Manifest, usage: FleetUsage | None) -> int:
+    async def _commit_version(
+        self, payload: bytes, manifest: Manifest, role: VersionRole | None, usage: FleetUsage | None
+    ) -> int:
         async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:
             if (earlier := draft.state.find_label(manifest.label)) is not None:
                 return earlier.index
@@ -132,6 +140,7 @@ class VersionWriter:
                 raise ConflictError(f"the next version is {next_version}, not {manifest.version}")
             if usage is None:
                 raise UnavailableError(f"version {next_version - 1} was added during the request")
+            self._candidates.check_next_version(manifest, role)
             for site in usage.sites:
                 if site.release_count and find_removal(draft.state.chain, site.origin):
                     raise ConflictError(f"this merge uses releases of {site.site}, which has been removed")
