@@ -42,7 +42,10 @@ spec:
               command:
                 - sh
                 - -c
-                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --timeout 600 --json --config /vendor/operator.toml
+                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --min-sites 3 --timeout 600 --json --config /vendor/operator.toml $MERGE_OPTIONS
+              env:
+                # For example "--candidate --min-sites 300". These replace the options above.
+                - {name: MERGE_OPTIONS, value: ""}
               resources:
                 requests: {cpu: "1", memory: 2Gi}
               securityContext:

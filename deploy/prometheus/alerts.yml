@@ -248,6 +248,12 @@ groups:
         annotations:
           summary: "The newest model version is more than 8 days old."
           runbook_url: docs/runbooks.md#a-merge-is-overdue
+      - alert: EgressgateCandidateUndecided
+        expr: time() - (egressgate_model_candidate_timestamp_seconds > 0) > 4 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A candidate is more than 4 days old, and the next merge waits for its decision."
+          runbook_url: docs/runbooks.md#a-merge-is-overdue
   - name: egressgate-releaser
     rules:
       - alert: EgressgateReleaserFailing

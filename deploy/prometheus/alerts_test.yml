@@ -91,6 +91,18 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 9d
         exp_samples: [{labels: '{alertname="EgressgateMergeOverdue",instance="old"}', value: 1}]
+  - name: a candidate alerts while it stays undecided
+    interval: 1h
+    input_series:
+      - {series: 'egressgate_model_candidate_timestamp_seconds{instance="decided"}', values: "1x48 0x72"}
+      - {series: 'egressgate_model_candidate_timestamp_seconds{instance="undecided"}', values: "1x120"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 3d
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 5d
+        exp_samples: [{labels: '{alertname="EgressgateCandidateUndecided",instance="undecided"}', value: 1}]
   - name: entries that stay unreadable alert, even if the mirror supplies them, and a short gap does not
     interval: 1m
     input_series:

@@ -42,7 +42,7 @@ def run_demo(
     site_count: Annotated[int, typer.Option("--sites", metavar="N", min=1, max=MAX_SITE_COUNT)] = 4,
     is_json: JsonOption = False,
 ) -> None:
-    """Train a model on a local cluster from private releases alone, kill a leader, and audit one site."""
+    """Train on a local cluster from private releases alone, kill a leader, try candidates, and audit a site."""
     from egressgate.demo import scenario
 
     if directory is not None and directory.exists() and any(directory.iterdir()):
@@ -64,8 +64,8 @@ def run_demo(
         format_report(result.audit, ReleaseFilter(), has_all_rows=False),
         "Held-out accuracy:",
         format_table(
-            ("VERSION", f"EPSILON {scenario.EPSILON}", "WITHOUT NOISE"),
-            [(version, f"{noised:.1%}", f"{exact:.1%}") for version, (noised, exact) in enumerate(rows, 1)],
+            ("WEEK", f"EPSILON {scenario.EPSILON}", "WITHOUT NOISE"),
+            [(week, f"{noised:.1%}", f"{exact:.1%}") for week, (noised, exact) in enumerate(rows, 1)],
         ),
     ]
     if directory is not None:
@@ -76,6 +76,7 @@ def run_demo(
         "ok": result.audit.ok,
         "accuracy": result.accuracy,
         "accuracy_without_noise": result.accuracy_without_noise,
+        "candidates": result.candidates,
     }
     print_result(summary, "\n\n".join(sections), is_json)
     raise typer.Exit(result.audit.exit_code)

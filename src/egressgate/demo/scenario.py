@@ -7,10 +7,13 @@ import signal
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from egressgate.aggregator.candidates import promote_candidate, reject_candidate
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.results import VersionSummary
 from egressgate.aggregator.session import Session, open_session
-from egressgate.aggregator.versions import merge_releases
+from egressgate.aggregator.statistics_export import export_pending_statistics
+from egressgate.aggregator.versions import merge_releases, publish_model
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
@@ -19,6 +22,7 @@ from egressgate.cluster.local import ClusterOptions
 from egressgate.demo import task
 from egressgate.demo.offline_training import Training, skip_noise, train_offline
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.lineage.candidates import VersionState
 from egressgate.privacy.accounting import GRID_BOUND, allocate_charges, compute_grid_sigma, compute_rho_cap
 from egressgate.releaser.client import ReleaseClient, WaitFor
 from egressgate.releaser.reports import ReleaseReport
@@ -35,14 +39,16 @@ WEEKS = [
 ]
 RUN_COUNT = WEEK_COUNT * len(RELEASE_WEEKDAYS)  # These runs spend the quarter's whole budget.
 FAULT_WINDOW = WEEKS[2][1]
+GOOD_CANDIDATE_WEEK, BAD_CANDIDATE_WEEK = 2, 7  # The first night of the next week evaluates each.
 LARGEST_CONTRACT_COUNT = 600  # In one window. Site i has 1 / (i + 1) as many.
 MIN_CONTRACT_COUNT = 20
 
 
 @dataclass(frozen=True, slots=True)
 class DemoResult:
-    accuracy: list[float]  # On held-out clauses, from version 1.
+    accuracy: list[float]  # On held-out clauses, after each week's merge.
     accuracy_without_noise: list[float]
+    candidates: dict[int, VersionState]  # The decision about each, by version.
     audit: AuditReport  # Of the first site.
 
 
@@ -54,6 +60,7 @@ class _Site:
     auditor: Auditor
     version: int = 0
     model: bytes | None = None
+    candidate_model: bytes | None = None
 
 
 def build_cluster_options(site_count: int) -> ClusterOptions:
@@ -112,6 +119,8 @@ class _Tour:
         self._session = session
         self._sites = sites
         self._report_progress = report_progress
+        self._undecided_version: int | None = None
+        self._candidates: dict[int, VersionState] = {}
         self._contract_counts = [
             max(MIN_CONTRACT_COUNT, LARGEST_CONTRACT_COUNT // (site.index + 1)) for site in sites
         ]
@@ -127,22 +136,64 @@ class _Tour:
         for week, windows in enumerate(WEEKS, 1):
             for window in windows:
                 await self._run_night(window)
-            result = await merge_releases(self._session, f"week-{week}", task.RECIPE)
-            # Each site takes the model only with its proof, and computes next week's updates on it.
-            await asyncio.gather(*map(_pull_model, self._sites))
-            accuracy.append(held_out.measure_accuracy(self._sites[0].model))
+                await self._decide_candidate()
+            result = await merge_releases(
+                self._session, f"week-{week}", task.RECIPE, is_candidate=week == GOOD_CANDIDATE_WEEK
+            )
+            await self._pull_models(result)
+            site = self._sites[0]
+            accuracy.append(held_out.measure_accuracy(site.candidate_model or site.model))
             accuracy_without_noise.append(held_out.measure_accuracy(next(exact_models)))
             self._report_progress(
                 f"Week {week}: version {result.version} merged {result.release_count} releases; "
-                f"accuracy {accuracy[-1]:.1%}"
+                f"accuracy {accuracy[-1]:.1%}" + "; it is a candidate" * (result.state == "candidate")
             )
+            if week == BAD_CANDIDATE_WEEK:
+                await self._publish_bad_candidate(result.version)
         scratch_file.unlink()
         await self._exceed_budget()
         recomputed = (await recompute_version(self._session)).summary
         self._report_progress(
             f"The vendor recomputed version {recomputed.version} bit for bit from its releases."
         )
-        return DemoResult(accuracy, accuracy_without_noise, await self._sites[0].auditor.run_audit())
+        audit = await self._sites[0].auditor.run_audit()
+        return DemoResult(accuracy, accuracy_without_noise, self._candidates, audit)
+
+    async def _pull_models(self, newest: VersionSummary) -> None:
+        """Each site takes a model only with its proof, and computes its updates on the stable one."""
+        self._undecided_version = newest.version if newest.state == "candidate" else None
+
+        async def pull_models(site: _Site) -> None:
+            manifest, site.model = await site.auditor.pull_model()
+            site.version, site.candidate_model = manifest.version, None
+            if site.version != (newest.parent_version if self._undecided_version else newest.version):
+                raise VerificationError("demo", f"{site.name} was given version {site.version}")
+            if self._undecided_version:
+                _, site.candidate_model = await site.auditor.pull_model(is_candidate=True)
+
+        await asyncio.gather(*map(pull_models, self._sites))
+
+    async def _publish_bad_candidate(self, parent_version: int) -> None:
+        model = task.encode_weights(-task.read_weights(self._sites[0].model))
+        result = await publish_model(self._session, "wrong-sign", model, parent_version, is_candidate=True)
+        self._report_progress(f"  Version {result.version} is a candidate whose weights have the wrong sign.")
+        await self._pull_models(result)
+
+    async def _decide_candidate(self) -> None:
+        """The vendor sees only the noised sum of the sites' evaluations, which no version has merged yet."""
+        if (version := self._undecided_version) is None:
+            return
+        pending = await export_pending_statistics(self._session)
+        ((low, high),) = next(
+            item.total_intervals for item in pending.statistics if item.query.name == "candidate-gain"
+        )
+        newest = await (promote_candidate if low > 0 else reject_candidate)(self._session, version)
+        self._candidates[version] = "stable" if newest.version == version else "rejected"
+        self._report_progress(
+            f"  The sites measured a gain of {low:.0f} to {high:.0f} correct verdicts for version {version}, "
+            f"so the vendor {'promoted' if low > 0 else 'rejected'} it."
+        )
+        await self._pull_models(newest)
 
     async def _run_night(self, window: datetime.date) -> None:
         self._cluster.set_clock(_get_release_time(window))
@@ -198,13 +249,11 @@ class _Tour:
     ) -> ReleaseReport:
         path = self._cluster.directory / "sites" / site.name / "outcomes" / f"{window}.parquet"
         contract_count = self._contract_counts[site.index] + added_contract_count
-        task.write_outcomes(path, site.index, window, contract_count, task.read_weights(site.model))
+        candidate_weights = task.read_weights(site.candidate_model) if site.candidate_model else None
+        task.write_outcomes(path, site.index, window, contract_count, task.read_weights(site.model), candidate_weights)
         return await site.releaser.release(path, window, base_version=site.version, wait_for=wait_for)
 
 
-async def _pull_model(site: _Site) -> None:
-    manifest, site.model = await site.auditor.pull_model()
-    site.version = manifest.version
 
 
 def _get_release_time(window: datetime.date) -> datetime.datetime:

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import safetensors.numpy
 
 from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_file import decode_model
@@ -24,7 +25,7 @@ HELD_OUT_CLAUSE_COUNT = 50_000
 PLAN = Plan(
     privacy_unit="contract_id",
     queries=(
-        Query(name="clauses", kind="count", clip_norm=CLAUSES_PER_CONTRACT),
+        Query(name="clauses", kind="count", clip_norm=CLAUSES_PER_CONTRACT, weight=2),
         Query(
             name="accepted-by-clause",
             kind="histogram",
@@ -33,6 +34,7 @@ PLAN = Plan(
             where={"verdict": ("accepted",)},
             clip_norm=2.0,
         ),
+        Query(name="candidate-gain", kind="sum", column="candidate_gain", clip_norm=0.5),
         Query(
             name="update",
             kind="vector_sum",
@@ -40,7 +42,7 @@ PLAN = Plan(
             dimension=DIMENSION,
             denominator="clauses",
             clip_norm=1.5,
-            weight=8,
+            weight=16,
         ),
     ),
 )
@@ -60,20 +62,33 @@ def read_weights(model: bytes | None) -> Floats:
     return decode_model(model)[PLAN.definition_digests["update"]]
 
 
+def encode_weights(weights: Floats) -> bytes:
+    """Return a safetensors file for `model publish`."""
+    return safetensors.numpy.save({PLAN.definition_digests["update"]: weights})
+
+
 def write_outcomes(
-    path: Path, site_index: int, window: datetime.date, contract_count: int, weights: Floats
+    path: Path, site_index: int, window: datetime.date, contract_count: int, weights: Floats, candidate_weights: Floats | None = None
 ) -> Path:
-    """Write one night of a site as Parquet. The clauses depend on the site and window, not on `weights`."""
+    """Write one night of a site as Parquet. The clauses depend on the site and window, not on `weights`.
+
+    `candidate_gain` is the probability that `candidate_weights` add to a clause's true verdict.
+    """
     generator = np.random.default_rng([_NIGHT_SEED, site_index, window.toordinal()])
     shift = np.random.default_rng([_SITE_SEED, site_index]).normal(0, _SITE_SHIFT_SCALE, DIMENSION)
     features, is_accepted = _draw_clauses(generator, contract_count * CLAUSES_PER_CONTRACT, shift)
-    updates = (is_accepted - _compute_probabilities(features, weights))[:, None] * features
+    errors, candidate_errors = (
+        is_accepted - _compute_probabilities(features, each)
+        for each in (weights, weights if candidate_weights is None else candidate_weights)
+    )
+    updates = errors[:, None] * features
     contract_ids = [f"{window}/{index}" for index in range(contract_count)]
     table = pa.table(
         {
             "contract_id": np.repeat(contract_ids, CLAUSES_PER_CONTRACT),
             "clause_type": generator.choice(CLAUSE_TYPES, len(features)),
             "verdict": np.where(is_accepted, "accepted", "rejected"),
+            "candidate_gain": np.abs(errors) - np.abs(candidate_errors),
             "update": pa.FixedSizeListArray.from_arrays(updates.astype(np.float32).ravel(), DIMENSION),
         }
     )
