@@ -48,7 +48,7 @@ async def pull_newest_model(reader: ModelReader) -> bytes:
     await reader.refresh_view(QUORUM_TIMEOUT_SECONDS)
     async with reader.prefetch_model(None, QUORUM_TIMEOUT_SECONDS) as read_model:
         await reader.check_witnesses(QUORUM_TIMEOUT_SECONDS)
-        return await read_model(_list_confirmed_versions(reader)[-1].manifest)
+        return (await read_model(_list_confirmed_versions(reader)[-1].manifest))[1]
 
 
 def _list_confirmed_versions(reader: ModelReader) -> tuple[VersionUsage, ...]:

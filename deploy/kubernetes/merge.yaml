@@ -1,4 +1,5 @@
 # The weekly merge. The label is the ISO week, so a retry adds no second version.
+# MERGE_OPTIONS is optional, for example "--candidate --min-sites 300".
 apiVersion: batch/v1
 kind: CronJob
 metadata:
@@ -42,10 +43,7 @@ spec:
               command:
                 - sh
                 - -c
-                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --min-sites 3 --timeout 600 --json --config /vendor/operator.toml $MERGE_OPTIONS
-              env:
-                # For example "--candidate --min-sites 300". These replace the options above.
-                - {name: MERGE_OPTIONS, value: ""}
+                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --min-sites 3 --timeout 600 --json --config /vendor/operator.toml ${MERGE_OPTIONS}
               resources:
                 requests: {cpu: "1", memory: 2Gi}
               securityContext:

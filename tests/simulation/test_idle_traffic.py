@@ -35,7 +35,7 @@ async def test_watch_asks_a_model_witness_only_while_the_model_log_cannot(
     deployment: Deployment, clients: SiteClients
 ) -> None:
     await wait_until_ready(deployment)
-    auditor, origin, asked_names = clients._auditor, deployment.model_log.origin.encode(), set()
+    auditor, origin, asked_names = clients.auditor, deployment.model_log.origin.encode(), set()
 
     def record_request(source, target, request) -> None:
         if source.endswith("auditor") and request.path == REPORT_LOG.path and origin in request.body:

@@ -14,7 +14,7 @@ from tests.simulation.test_system import simulate_deployment, wait_until_ready
 
 @simulate_deployment
 async def test_polls_and_audits_wait_out_no_hung_peer(deployment: Deployment, clients: SiteClients) -> None:
-    auditor = clients._auditor
+    auditor = clients.auditor
     await wait_until_ready(deployment)  # Before the first checkpoint, no follower has a head to serve.
     assert (await auditor.run_audit()).ok
     for host in (deployment.witness_hosts[0], clients.site.hosts[0]):
@@ -36,7 +36,7 @@ async def test_polls_and_audits_wait_out_no_hung_peer(deployment: Deployment, cl
 async def test_audit_is_proven_after_its_idle_connections_to_the_witnesses_died(
     deployment: Deployment, clients: SiteClients
 ) -> None:
-    auditor = clients._auditor
+    auditor = clients.auditor
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     assert (await auditor.run_audit()).ok
     dead_urls = {host.url for host in deployment.witness_hosts}
@@ -58,7 +58,7 @@ async def test_audit_is_proven_after_its_idle_connections_to_the_witnesses_died(
 async def test_audit_waits_out_no_replica_that_hangs_between_journal_pages(
     deployment: Deployment, clients: SiteClients
 ) -> None:
-    auditor = clients._auditor
+    auditor = clients.auditor
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     http = auditor._peers.gate_http
     send_request, host = http.send_request, clients.site.hosts[0]

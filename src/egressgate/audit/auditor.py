@@ -47,6 +47,7 @@ from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededErro
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement
 from egressgate.ledger.vendor_trust import find_accepted_authority
+from egressgate.lineage.candidates import check_selection
 from egressgate.lineage.manifest import Manifest
 from egressgate.lineage.model_metadata import find_layout, resolve_layout
 from egressgate.privacy.plan import Plan, decode_plan
@@ -280,13 +281,16 @@ class Auditor:
         version: int | None = None,
         timeout_seconds: float = QUORUM_TIMEOUT_SECONDS,
         *,
+        is_candidate: bool = False,
         query_name: str | None = None,
         plan: Plan | None = None,
     ) -> tuple[Manifest, bytes]:
-        """Return a model (default: the newest) only if the witnessed model log commits to its bytes.
+        """Return a model only if the witnessed model log commits to its bytes.
 
+        It is `version`, the undecided candidate, or by default the one that the vendor advises for this site.
         With `query_name`, return that query's float32 tensors under the names of `plan`, or the site's.
         """
+        check_selection(version, is_candidate=is_candidate)
         async with self._lock:
             self._load_stored()
             # 1. The site's roster names its slot and authorizes the requests.
@@ -300,11 +304,12 @@ class Auditor:
                 plan = site_plan if site_plan and query_name in site_plan.queries_by_name else None
             # 2. The model log is witnessed, extends every earlier view, and agrees with its witnesses.
             await self._model.refresh_view(timeout_seconds)
-            async with self._model.prefetch_model(version, timeout_seconds) as read_model:
+            async with self._model.prefetch_model(
+                version, timeout_seconds, is_candidate=is_candidate
+            ) as read_model:
                 await self._model.check_witnesses(timeout_seconds)
-                manifest = self._select_manifest(version)
                 # 3. The file is the one that the version's manifest names.
-                model = await read_model(manifest)
+                manifest, model = await read_model(self._select_manifest(version))
             if query_name is None:
                 return manifest, model
             from egressgate.lineage.model_file import extract_query  # It imports NumPy.

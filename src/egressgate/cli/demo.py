@@ -42,7 +42,7 @@ def run_demo(
     site_count: Annotated[int, typer.Option("--sites", metavar="N", min=1, max=MAX_SITE_COUNT)] = 4,
     is_json: JsonOption = False,
 ) -> None:
-    """Train on a local cluster from private releases alone, kill a leader, try candidates, and audit a site."""
+    """Train on a local cluster from private releases, kill a leader, try candidates, and audit a site."""
     from egressgate.demo import scenario
 
     if directory is not None and directory.exists() and any(directory.iterdir()):

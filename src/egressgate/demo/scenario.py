@@ -250,10 +250,10 @@ class _Tour:
         path = self._cluster.directory / "sites" / site.name / "outcomes" / f"{window}.parquet"
         contract_count = self._contract_counts[site.index] + added_contract_count
         candidate_weights = task.read_weights(site.candidate_model) if site.candidate_model else None
-        task.write_outcomes(path, site.index, window, contract_count, task.read_weights(site.model), candidate_weights)
+        task.write_outcomes(
+            path, site.index, window, contract_count, task.read_weights(site.model), candidate_weights
+        )
         return await site.releaser.release(path, window, base_version=site.version, wait_for=wait_for)
-
-
 
 
 def _get_release_time(window: datetime.date) -> datetime.datetime:

@@ -68,7 +68,12 @@ def encode_weights(weights: Floats) -> bytes:
 
 
 def write_outcomes(
-    path: Path, site_index: int, window: datetime.date, contract_count: int, weights: Floats, candidate_weights: Floats | None = None
+    path: Path,
+    site_index: int,
+    window: datetime.date,
+    contract_count: int,
+    weights: Floats,
+    candidate_weights: Floats | None = None,
 ) -> Path:
     """Write one night of a site as Parquet. The clauses depend on the site and window, not on `weights`.
 

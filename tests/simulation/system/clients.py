@@ -93,7 +93,7 @@ class SiteClients:
         )
 
         self._deployment = deployment
-        self._auditor = create_auditor(deployment, site, cleanup)
+        self.auditor = create_auditor(deployment, site, cleanup)
 
     def get_today(self) -> datetime.date:
         return convert_to_date(int(self._world.get_time_seconds()))
@@ -202,7 +202,7 @@ class SiteClients:
     async def poll_auditor(self) -> None:
         """Every party is honest, so the auditor may report lag but never a violation."""
         with contextlib.suppress(UnavailableError):
-            status = await self._auditor.poll(timeout_seconds=1.0)
+            status = await self.auditor.poll(timeout_seconds=1.0)
             if status.state not in ("ok", "lagging"):
                 raise ViolationError("P3-false-alarm", f"{status}")
 
@@ -217,9 +217,7 @@ class SiteClients:
         with contextlib.ExitStack() as cleanup:
             # In a first audit, no stored copy makes up for a stale source.
             is_first_audit = not keeps_state and self._random.random() < 0.5
-            auditor = (
-                create_auditor(self._deployment, self.site, cleanup) if is_first_audit else self._auditor
-            )
+            auditor = create_auditor(self._deployment, self.site, cleanup) if is_first_audit else self.auditor
             report = await auditor.run_audit(timeout_seconds or self._random.choice(TIMEOUTS_SECONDS[:3]))
         history.counts[f"{report.verdict} audits"] += 1
         if report.exit_code not in (0, UnavailableError.exit_code):
@@ -230,8 +228,8 @@ class SiteClients:
         return report
 
     async def require_clean_audit(self, tree_size: int, model_version: int) -> None:
-        await self._auditor.run_audit(HEALED_TIMEOUT_SECONDS)
-        status = await self._auditor.poll(HEALED_TIMEOUT_SECONDS)
+        await self.auditor.run_audit(HEALED_TIMEOUT_SECONDS)
+        status = await self.auditor.poll(HEALED_TIMEOUT_SECONDS)
         summary = (status.state, status.tree_size, status.delivered_size, status.model_version)
         if summary != ("ok", tree_size, tree_size, model_version):
             raise ViolationError("P3-false-alarm", f"after healing, with {tree_size} entries: {status}")

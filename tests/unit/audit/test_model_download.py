@@ -9,9 +9,8 @@ import msgspec
 
 from egressgate.api.model_log import (
     READ_MODEL_CHUNKS,
-    READ_MODEL_HEAD,
+    ModelAdvice,
     ModelChunksRequest,
-    ModelDescription,
     ModelHead,
 )
 from egressgate.api.payloads import Chunks
@@ -36,12 +35,10 @@ def download_model(before_reply: Callable[[range], Awaitable[None]]) -> bytes:
         await before_reply(chunks := range(request.start, request.end))
         return Chunks(data=MODEL[FILE.locate_chunks(chunks)])
 
-    describe_model = mock.AsyncMock(return_value=ModelDescription(file=FILE))
-    reader = mock.Mock(_urls=["model-log"], _call_signed=read_chunks, _describe_model=describe_model)
+    reader = mock.Mock(_urls=["model-log"], _call_signed=read_chunks, _select_replica=lambda: 0)
     reader._probe_replica = mock.AsyncMock()
-    reader._site.chain.enrolment.slot = 0
     manifest = mock.Mock(version=1, model_sha256=FILE.sha256)
-    return run_simulation(ModelReader.read_model(reader, manifest, TIMEOUT_SECONDS))
+    return run_simulation(ModelReader.read_model(reader, manifest, ModelAdvice(file=FILE), TIMEOUT_SECONDS))
 
 
 def test_one_slow_connection_does_not_fail_the_pull() -> None:
@@ -77,16 +74,16 @@ def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None
             message = msgspec.msgpack.decode(request.body, type=ModelChunksRequest)
             await asyncio.sleep(LATENCY_SECONDS)
             reply = Chunks(data=MODEL[FILE.locate_chunks(range(message.start, message.end))])
-        elif request.path == READ_MODEL_HEAD.path:
-            reply = ModelHead(checkpoint="", roster_notes=())
         else:
-            reply = ModelDescription(file=FILE)
+            reply = ModelHead(checkpoint="", roster_notes=())
         return Response(200, msgspec.msgpack.encode(reply), {})
 
     async def pull_model() -> bytes:
         nonlocal stall_end_time
         stall_end_time = asyncio.get_running_loop().time() + 0.1
-        return await reader.read_model(mock.Mock(version=1, model_sha256=FILE.sha256), TIMEOUT_SECONDS)
+        return await reader.read_model(
+            mock.Mock(version=1, model_sha256=FILE.sha256), ModelAdvice(file=FILE), TIMEOUT_SECONDS
+        )
 
     stall_end_time, http = 0.0, mock.Mock(send_request=send_request)
     reader = ModelReader.__new__(ModelReader)

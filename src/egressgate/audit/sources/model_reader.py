@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from egressgate.api import model_log
 from egressgate.api.rosters import SiteRequest
 from egressgate.api.witness import LogReport
@@ -23,6 +25,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Witness
+from egressgate.lineage.candidates import require_candidate
 from egressgate.lineage.manifest import Manifest, verify_model_digest
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.call_history import Candidate
@@ -116,38 +119,54 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
 
     @asynccontextmanager
     async def prefetch_model(
-        self, version: int | None, timeout_seconds: float
-    ) -> AsyncIterator[Callable[[Manifest], Awaitable[bytes]]]:
-        """Download `version`, or the newest, while the block checks the view. Yield a `read_model`."""
+        self, version: int | None, timeout_seconds: float, *, is_candidate: bool = False
+    ) -> AsyncIterator[Callable[[Manifest], Awaitable[tuple[Manifest, bytes]]]]:
+        """Start the download while the block checks the view.
+
+        Yield a function that takes the manifest of `version`, or the newest, and returns the selected model.
+        """
+
+        async def read_selected_model(manifest: Manifest) -> tuple[Manifest, bytes]:
+            advice = await await_reply(self._describe_model(manifest.version, timeout_seconds))
+            if is_candidate:
+                require_candidate(advice.state)
+            elif version is None and not advice.is_default:
+                if manifest.version == 1:
+                    raise VerificationError("model-advice", "version 1 is described as a candidate")
+                manifest = list_versions(self.history)[manifest.version - 2].manifest
+                advice = await await_reply(self._describe_model(manifest.version, timeout_seconds))
+            return manifest, await self.read_model(manifest, advice, timeout_seconds)
+
         manifests = [usage.manifest for usage in list_versions(self.history)]
         downloads = {
-            manifest.model_sha256: asyncio.create_task(self.read_model(manifest, timeout_seconds))
+            manifest: asyncio.create_task(read_selected_model(manifest))
             for manifest in manifests
             if manifest.version == (len(manifests) if version is None else version)
         }
         try:
-            yield lambda each: downloads.get(each.model_sha256) or self.read_model(each, timeout_seconds)
+            yield lambda manifest: downloads.get(manifest) or read_selected_model(manifest)
         finally:
             for download in downloads.values():
                 download.cancel()
             await asyncio.gather(*downloads.values(), return_exceptions=True)
 
-    async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
+    async def read_model(
+        self, manifest: Manifest, advice: model_log.ModelAdvice, timeout_seconds: float
+    ) -> bytes:
         """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
-        chain, version = _require_chain(self._site.chain), manifest.version
-        notes = chain.notes
-        request = model_log.ModelRequest(roster_notes=notes, version=version)
-        # Every replica serves chunks, and one alone cannot fill the vendor's link when a fleet pulls at once.
-        replica_index = self._get_signed_client().leader_id = (chain.enrolment.slot or 0) % len(self._urls)
-        file = (await await_reply(self._describe_model(request, timeout_seconds))).file
+        notes, version, file = _require_chain(self._site.chain).notes, manifest.version, advice.file
         verify_model_digest(manifest, file.sha256)
-
+        replica_index = self._select_replica()
         content = io.BytesIO()  # Its value needs no copy.
         progress = ProgressCounter(f"Reading version {version}", [file])
 
         async def copy_range(chunks: range) -> None:
             request = model_log.ModelChunksRequest(
-                roster_notes=notes, version=version, start=chunks.start, end=chunks.stop
+                roster_notes=notes,
+                version=version,
+                accepts_unstable=advice.state != "stable",
+                start=chunks.start,
+                end=chunks.stop,
             )
             self._get_signed_client().leader_id = replica_index  # The winner of a hedge has replaced it.
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
@@ -186,11 +205,18 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                     await client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds)
                     interval_seconds *= 4  # Its disk may hang, which no probe shows.
 
-    async def _describe_model(
-        self, request: model_log.ModelRequest, timeout_seconds: float
-    ) -> model_log.ModelDescription:
+    def _select_replica(self) -> int:
+        """Every replica serves chunks, and one cannot fill the vendor's link when a fleet pulls at once."""
+        return (_require_chain(self._site.chain).enrolment.slot or 0) % len(self._urls)
+
+    async def _describe_model(self, version: int, timeout_seconds: float) -> model_log.ModelAdvice:
+        """A replica of release 0.6.0 has only the first endpoint, which describes only a stable version."""
+        request = model_log.ModelRequest(roster_notes=_require_chain(self._site.chain).notes, version=version)
+        self._get_signed_client().leader_id = self._select_replica()
         with suppress(UpgradeNeededError):
-            return await self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds)
+            description = await self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds)
+            return model_log.ModelAdvice(file=description.file)
+        request = replace(request, accepts_unstable=True)
         return await self._call_signed(model_log.DESCRIBE_ANY_MODEL, request, timeout_seconds)
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> model_log.ModelHead:
