@@ -1,5 +1,4 @@
 # The weekly merge. The label is the ISO week, so a retry adds no second version.
-# MERGE_OPTIONS is optional, for example "--candidate --min-sites 300".
 apiVersion: batch/v1
 kind: CronJob
 metadata:
@@ -40,10 +39,14 @@ spec:
           containers:
             - name: egressgate
               image: ${IMAGE}
+              # Raise --min-sites to most of your fleet.
               command:
                 - sh
                 - -c
-                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --min-sites 3 --timeout 600 --json --config /vendor/operator.toml ${MERGE_OPTIONS}
+                - exec egressgate model merge --label "`date -u +%G-w%V`" --recipe /vendor/recipe.toml --min-sites 3 --timeout 600 --json --config /vendor/operator.toml
+              env:
+                # With "1", each merge is a candidate. See docs/candidates.md.
+                - {name: EGRESSGATE_CANDIDATE, value: "0"}
               resources:
                 requests: {cpu: "1", memory: 2Gi}
               securityContext:

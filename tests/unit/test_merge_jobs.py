@@ -1,4 +1,4 @@
-"""The default learning rate ascends a loss, so the shipped merge jobs must name a recipe."""
+"""The default learning rate ascends a loss, so the shipped merge jobs name a recipe, and require sites."""
 
 from pathlib import Path
 
@@ -15,6 +15,7 @@ def test_merge_job_passes_the_recipe_beside_its_configuration(name: str) -> None
     words = command.rstrip("'").split()
     recipe_file, config_file = (Path(words[words.index(option) + 1]) for option in ("--recipe", "--config"))
     assert recipe_file == config_file.with_name("recipe.toml")
+    assert int(words[words.index("--min-sites") + 1]) >= 3
 
 
 def test_merge_with_a_missing_recipe_is_bad_input(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:

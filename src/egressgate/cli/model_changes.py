@@ -37,7 +37,12 @@ LabelOption = Annotated[
     str, typer.Option("--label", help="Names the version for every site. Repeating a label adds nothing.")
 ]
 CandidateOption = Annotated[
-    bool, typer.Option("--candidate", help="No site pulls the version by default until `model promote`.")
+    bool,
+    typer.Option(
+        "--candidate",
+        envvar="EGRESSGATE_CANDIDATE",
+        help="No site pulls the version by default until `model promote`.",
+    ),
 ]
 
 
