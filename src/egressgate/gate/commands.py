@@ -22,6 +22,7 @@ from egressgate.gate.periods import (
 )
 from egressgate.gate.policy_version import check_policy_version, get_policy_version
 from egressgate.gate.restore_wait import require_settled_restore
+from egressgate.gate.unconfirmed_end import has_unconfirmed_end
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import (
     Action,
@@ -146,6 +147,10 @@ def _check_expiry(ledger: SiteLedger, command: Command, time_seconds: int) -> No
 def _check_resume(log: GateLog, version: PolicyVersion | None) -> None:
     if version is not None and version.stop_count < get_policy_version(log).stop_count:
         raise RefusedError("releases stay paused, because they were stopped again after this resume began")
+    if has_unconfirmed_end(log):
+        raise RefusedError(
+            "releases stay paused, because the recovery has not finished; run `egressgate gate recover` again"
+        )
     if get_pending_stop(log) is not None:
         has_entries = log.store.state.supports_feature(LogFeature.STOP_ENTRY)
         subject = "the stop's witnessed entry" if has_entries else "a signed pause"

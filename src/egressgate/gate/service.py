@@ -25,23 +25,13 @@ from egressgate.api.policy_version import (
     parse_policy_version,
 )
 from egressgate.api.proposals import LIST_OUTBOUND_AUTHORITIES, PROBE_PROPOSAL
-from egressgate.api.recovery import (
-    BEGIN_RECOVERY,
-    CHARGE_BRANCH,
-    COMPARE_TREE,
-    FINISH_RECOVERY,
-    GET_RECOVERY_PROGRESS,
-    READ_PENDING_RESTORE,
-)
 from egressgate.api.roster_proof import PROVE_ROSTER
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
-from egressgate.api.successor import GET_PREDECESSOR
 from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.gate.access import authorize_client, check_client_certificate, get_roster_view
-from egressgate.gate.branch_spend import charge_audited_branch
 from egressgate.gate.commands import (
     FORMAT_FEATURES,
     change_roster,
@@ -66,8 +56,8 @@ from egressgate.gate.preparation import prepare_release
 from egressgate.gate.proposal_probe import list_outbound_authorities, probe_proposal
 from egressgate.gate.query_names import list_query_names
 from egressgate.gate.reads import ReadEndpoints
-from egressgate.gate.recovery import refill, successor
-from egressgate.gate.recovery.progress import ProgressReader
+from egressgate.gate.recovery import refill
+from egressgate.gate.recovery.routes import add_recovery_routes
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.restore_wait import describe_restore_delay
 from egressgate.gate.returned_entries import copy_returned_entries_forever
@@ -154,9 +144,6 @@ class GateService:
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
         router.add_endpoint(
-            GET_PREDECESSOR, lambda message, _: successor.read_predecessor(log, message), owner
-        )
-        router.add_endpoint(
             REPORT_SERIALS, lambda message, _: record_serials(log, message), ("releaser", "owner")
         )
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
@@ -167,21 +154,7 @@ class GateService:
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(LIST_OUTBOUND_AUTHORITIES, lambda *_: list_outbound_authorities(log), owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
-        router.add_endpoint(
-            gate.RECOVER_FROM_CHAIN, lambda message, _: refill.recover_from_chain(log, message), owner
-        )
-        router.add_endpoint(COMPARE_TREE, lambda message, _: refill.compare_tree(log, message), owner)
-        router.add_endpoint(
-            READ_PENDING_RESTORE, log.restore_check.read_pending_restore, (*owner, "releaser")
-        )
-        router.add_endpoint(CHARGE_BRANCH, lambda message, _: charge_audited_branch(log, message), owner)
-        router.add_endpoint(BEGIN_RECOVERY, log.restore_check.begin_recovery, owner)
-        router.add_endpoint(FINISH_RECOVERY, log.restore_check.finish_recovery, owner)
-        progress_reader = ProgressReader(log)
-        router.add_endpoint(GET_RECOVERY_PROGRESS, lambda *_: progress_reader.read_progress(), owner)
-        router.add_endpoint(
-            gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
-        )
+        add_recovery_routes(router, log)
         ReadEndpoints(log).add_routes(router)
         log.excluder.add_routes(router, owner, "gate")
 

@@ -12,7 +12,7 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
-from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, verify_signatures
 
 
@@ -78,6 +78,12 @@ def intersects_every_quorum(roster: Roster, witness_keys: Collection[VerifierKey
     return not roster.has_witness_quorum(
         [key for key in roster.list_witness_keys() if key not in witness_keys]
     )
+
+
+def can_fence_replicas(roster: Roster) -> bool:
+    """Return whether every quorum has a witness that stops cosigning a generation once it has a successor."""
+    keys = [parse_verifier_key(witness.key) for witness in roster.witnesses if not witness.is_standard]
+    return intersects_every_quorum(roster, keys)
 
 
 def is_abandoned(

@@ -48,7 +48,12 @@ from egressgate.signedlog.rollback_check import (
     has_current_signatures,
     list_unlisted_reports,
 )
-from egressgate.signedlog.shard_branches import fetch_shard_chain, verify_branch_provenance
+from egressgate.signedlog.shard_branches import (
+    UnprovenBranchError,
+    fetch_shard_chain,
+    verify_branch_provenance,
+)
+from egressgate.signedlog.shard_heads import ShardHeads, fetch_shard_heads
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text
@@ -148,6 +153,62 @@ class Refiller:
         """Halt the log if it lacks `checkpoint` or part of `chain`. The caller has confirmed leadership."""
         self._get_publisher().keep_report(Report(source, chain, checkpoint))
 
+    def record_veto(self, source: str, describe_veto: Callable[[], str | None]) -> None:
+        """Halt the log until `describe_veto` returns None. The caller has confirmed leadership."""
+        first_chain = verify_chain(self._replica.store.state.roster_notes[:1])
+        self._get_publisher().keep_report(Report(source, first_chain, None, describe_veto=describe_veto))
+
+    def list_reports(self) -> list[Report]:
+        """Return what the sources of a halted log hold."""
+        rollback = self._get_publisher().rollback
+        return rollback.reports if rollback else []
+
+    def find_fork_index(self, generation: int) -> int | None:
+        """Return the first index at which the last refill found another entry in the present shard."""
+        branches = self._branches_by_shard.get(get_mirror(self.select_chain()).key, ())
+        return next((branch.fork_index for branch in branches if branch.generation == generation), None)
+
+    async def cosign_witnessed_tree(self) -> Note:
+        """Return the last witnessed tree, or else the genesis entry's, with a replica majority's times."""
+        store = self._replica.store
+        size = max(1, store.head.witnessed_size)
+        return await self._replica.signer.collect_cosignatures(store.state, is_broadcast=True, size=size)
+
+    async def read_shards(
+        self, archived: RosterChain, lost_chains: Sequence[RosterChain]
+    ) -> list[ShardHeads]:
+        """Return the heads of each shard that any known chain names. The present shard is first."""
+        chain, refill = self.select_chain(archived), Refill()
+        branches = [report.chain for report in self.list_reports() if report.source.startswith(SHARD_SOURCE)]
+        naming_chains: dict[str, tuple[Mirror, RosterChain]] = {}
+        for branch in (chain, *branches, *itertools.filterfalse(chain.supersedes_branch, lost_chains)):
+            for mirror in list_shards(branch):
+                naming_chains.setdefault(mirror.key, (mirror, branch))
+
+        async def read_shard(mirror: Mirror, naming_chain: RosterChain) -> ShardHeads:
+            async with self._limit_probe(chain, mirror, refill):
+                heads = await fetch_shard_heads(self._replica.outbound, naming_chain, mirror)
+                if (branch := heads.chain) is None or find_fork_epoch(chain.notes, branch.notes) is None:
+                    return heads
+                if not chain.supersedes_branch(branch) and branch not in branches:
+                    raise UnprovenBranchError("roster-fork", "the refill has not accepted its roster branch")
+                later_heads = await fetch_shard_heads(self._replica.outbound, branch, mirror)
+                return heads._replace(notes=heads.notes + later_heads.notes)
+            return ShardHeads(mirror, error=refill.shard_failures[mirror.key].error)
+
+        return await asyncio.gather(*itertools.starmap(read_shard, naming_chains.values()))
+
+    async def fetch_trees(
+        self, chain: RosterChain, generation: int, *, waits_for_all: bool
+    ) -> tuple[dict[VerifierKey, LogReport], str | None]:
+        """Return the current witnesses' trees of `generation`, and any reason why they form no quorum."""
+        reports = await self.fetch_tree_reports(chain, generation, is_brief=not waits_for_all)
+        has_quorum = chain.roster.has_witness_quorum(reports)
+        return (
+            reports,
+            None if has_quorum else f"no witness quorum listed its trees of generation {generation}",
+        )
+
     async def survey_witnesses(self, archived: RosterChain) -> tuple[list[Report], str | None]:
         """Halt the log if the witnesses of the newest chain hold more. It may know only earlier ones.
 
@@ -198,7 +259,7 @@ class Refiller:
         return {key: each.trees for key, each in (await self.fetch_tree_reports(chain, generation)).items()}
 
     async def fetch_tree_reports(
-        self, chain: RosterChain, generation: int, *, requires_quorum: bool = False
+        self, chain: RosterChain, generation: int, *, requires_quorum: bool = False, is_brief: bool = False
     ) -> dict[VerifierKey, LogReport]:
         """Return soon after a quorum. With `requires_quorum`, raise without one unless the owner skips it.
 
@@ -219,7 +280,9 @@ class Refiller:
             lambda: chain.roster.has_witness_quorum(reports),
             None,
             operation="report",
-            straggler_seconds=STRAGGLER_SECONDS if requires_quorum else LIVE_SERVER_OVERDUE_SECONDS,
+            straggler_seconds=STRAGGLER_SECONDS
+            if requires_quorum or is_brief
+            else LIVE_SERVER_OVERDUE_SECONDS,
         )
         is_skipped = _current_options.get().skips_lost_witnesses
         if requires_quorum and not (is_skipped or chain.roster.has_witness_quorum(reports)):
@@ -283,8 +346,7 @@ class Refiller:
             note = parse_note(stored.note)
         else:
             try:
-                size = max(1, store.head.witnessed_size)
-                note = await replica.signer.collect_cosignatures(store.state, is_broadcast=True, size=size)
+                note = await self.cosign_witnessed_tree()
             except UnavailableError:  # The keys of the log's own roster may be retired.
                 return None
         log_key = replica.keyring.find_key(chain.roster.log_key)  # A lost roster may have rotated it.

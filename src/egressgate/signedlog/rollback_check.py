@@ -6,7 +6,7 @@ were restored too. The check signs no checkpoint.
 """
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -54,6 +54,7 @@ class Report:
     witness_key: VerifierKey | None = None  # None for other sources, and for a standard witness.
     note: Note | None = None  # Of `checkpoint`, from a witness.
     claimed_generation: int | None = None  # Of `claimed_size`, if `chain` may lack it.
+    describe_veto: Callable[[], str | None] | None = None  # If set, it replaces `describe_difference`.
 
     @property
     def generation(self) -> int:
@@ -196,6 +197,8 @@ def describe_recovery(chain: RosterChain) -> str:
 def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     """Return what `report` proves and the log lacks, or None."""
     state, checkpoint = store.state, report.checkpoint
+    if report.describe_veto is not None:
+        return report.describe_veto()
     if report.source == KEY_DIRECTORY_SOURCE:
         is_pending = state.outgoing_epoch is not None and state.roster_notes == report.chain.notes
         return f"too few keys for the handover from roster {state.outgoing_epoch}" if is_pending else None

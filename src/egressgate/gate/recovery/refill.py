@@ -1,6 +1,6 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.api.recovery import TreeQuery, TreeVerdict
@@ -22,12 +22,14 @@ from egressgate.gate.deliverable_entries import (
 )
 from egressgate.gate.periods import GateLog
 from egressgate.gate.returned_branches import compute_max_rho
+from egressgate.gate.vetoes import compare_head, halt_for_veto
 from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.formats import LogFeature
 from egressgate.ledger.log_state import LogState, format_roster_key
 from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, RecoveryOptions, ShardFailure
@@ -69,7 +71,7 @@ async def prepare_witnessing(log: GateLog, state: LogState) -> None:
 async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> ChainRecoveryReply:
     """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
     await log.confirm_leadership()
-    refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
+    refiller, archived = log.refiller, accept_archive(log, request.roster_notes)
     refiller.has_lost_witnesses |= request.skips_lost_witnesses
     if request.skips_former_shard:
         refiller.shard_failure_counts.clear()
@@ -95,8 +97,7 @@ async def _refill_and_check(
     if are_witnesses_lost and archived.roster.generation > log.store.generation:
         # No witness can show that a successor replaced them.
         await refiller.discard_abandoned_rosters(archived)
-    with refuse_invalid_entry():
-        lost_chains = [verify_chain(notes).verify_anchor(archived.anchor) for notes in request.lost_chains]
+    lost_chains = verify_lost_chains(archived, request.lost_chains)
     try:
         refill = await refiller.refill_log(archived, lost_chains)
     except (AuthorizationError, VerificationError) as error:
@@ -311,7 +312,7 @@ def _list_needed_shards(
     ]
 
 
-def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
+def accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     """Return the owner's chain. A roster that the log lacks can be logged again, but a successor cannot."""
     own_chain = log.store.state.chain
     with refuse_invalid_entry():
@@ -326,21 +327,29 @@ def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
     return archived
 
 
-async def prepare_successor(log: GateLog, successor: RosterChain) -> None:
-    """Raise unless the log is halted, and the last roster of `successor` may end it now."""
-    archived, roster = _accept_archive(log, successor.notes[:-1]), successor.roster
+def verify_lost_chains(archived: RosterChain, lost_chains: Iterable[RosterNotes]) -> list[RosterChain]:
+    with refuse_invalid_entry():
+        return [verify_chain(notes).verify_anchor(archived.anchor) for notes in lost_chains]
+
+
+async def prepare_successor(log: GateLog, successor: SiteLedger) -> None:
+    """Raise unless the log lacks entries, and the last roster of `successor` may end it now."""
+    archived, roster = accept_archive(log, successor.roster_notes[:-1]), successor.chain.roster
     reports, failure = await log.refiller.survey_witnesses(archived)
     await log.refiller.inspect_mirror(archived)
+    # The heads that the owner has signed are the evidence of the sources that only the owner can read.
+    end = roster.last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
+    signed_heads = [
+        (roster.generation - 1, end),
+        *((charge.generation, charge.head) for charge in successor.branch_charges),
+    ]
+    halt_for_veto(log, "the owner's evidence", [compare_head(log, *signed) for signed in signed_heads])
     if (rollback := await log.refiller.recheck_log()) is None:
         raise RefusedError("the log is complete, so it needs no successor")
     chain = log.refiller.select_chain(archived)
-    is_extension = successor.notes[: len(chain.notes)] == chain.notes
+    is_extension = successor.roster_notes[: len(chain.notes)] == chain.notes
     is_next = roster.generation == chain.roster.generation + 1
-    if (
-        not is_extension
-        or not is_next
-        or roster.last_witnessed != _select_last_witnessed(log, chain, rollback)
-    ):
+    if not is_extension or not is_next or end.size < _select_last_witnessed(log, chain, rollback).size:
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
     if failure is None:
         size = max((report.checkpoint.size for report in reports if report.checkpoint), default=0)

@@ -1,10 +1,10 @@
 """The gate's side of the start of a successor log."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.api.successor import BranchState, Predecessor, PredecessorQuery, summarize_branch
-from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.gate.branch_spend import (
     WitnessedFork,
     find_witnessed_fork,
@@ -13,12 +13,16 @@ from egressgate.gate.branch_spend import (
 from egressgate.gate.commands import FORMAT_FEATURES
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
+from egressgate.gate.recovery.proven_prefix import list_actions
 from egressgate.gate.recovery.refill import prepare_successor
+from egressgate.gate.unconfirmed_end import commit_end_status
 from egressgate.gate.withdrawals import read_withdrawals
+from egressgate.ledger.abandoned_branches import can_fence_replicas, map_final_heads
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Action, Forfeit
 from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.log_state import Entry, build_genesis_leaf
+from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
@@ -48,7 +52,7 @@ async def _build_predecessor(log: GateLog) -> Predecessor:
         branches=[own_branch, *(summarize_branch(each.state, each.command_entries) for each in branches)],
         receipted_ledger=receipted,
         blocking_chains=tuple(chain.notes for chain in log.refiller.list_blocking_chains()),
-        later_actions=later_actions + _list_actions(later_entries),
+        later_actions=later_actions + list_actions(later_entries),
         branch_charges=await list_successor_charges(log, receipted, forks[-1]),
         lost_branch_count=1 + sum(fork.lost_branch_count - 1 for fork in forks if fork),
     )
@@ -73,7 +77,7 @@ async def _read_receipted_ledger(
                 if ledger.period is None:  # No branch has a release before its first period.
                     ledger.apply_leaf(leaf)
         async for leaves in iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
-            later_actions += _list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+            later_actions += list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
         if ledger.period is not None:
             return ledger, later_actions, forks
     return None, later_actions, forks
@@ -91,10 +95,17 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
                 draft.add_entry(entry, payload)
         if (forfeit := draft.state.forfeit) is None:
             raise RefusedError("the commands of a successor log must include its forfeit")
-        await log.features.require_feature(FORMAT_FEATURES[draft.state.log_format])
+        if (log_format := draft.state.log_format) < log.store.state.log_format:
+            raise UpgradeNeededError(
+                f"upgrade needed: the log has format {log.store.state.log_format}, and the owner's command "
+                f"has signed a successor of format {log_format}"
+            )
+        await log.features.require_feature(FORMAT_FEATURES[log_format])
         with log.refiller.limit_lost_witness_calls():
-            await prepare_successor(log, draft.state.chain)
-        _verify_inheritance(log, forfeit, draft.state.is_closed, _list_actions(entries))
+            await prepare_successor(log, draft.state)
+        generation = draft.state.chain.roster.generation
+        await commit_end_status(log, generation, is_confirmed=forfeit.amount is None)
+        _verify_inheritance(log, draft.state, forfeit, list_actions(entries))
         await log.start_generation(draft)
     # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.
     with log.refiller.limit_lost_witness_calls():
@@ -105,13 +116,16 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
     return await log.acknowledge_leaf(0)
 
 
-def _verify_inheritance(log: GateLog, forfeit: Forfeit, is_closed: bool, actions: Sequence[Action]) -> None:
+def _verify_inheritance(
+    log: GateLog, successor: SiteLedger, forfeit: Forfeit, actions: Sequence[Action]
+) -> None:
     # 1. The successor covers this log, which a refill may have extended since the owner read it.
     ledger = log.store.state
     if (
         forfeit.forfeited_until < (ledger.period.end if ledger.period else 0)
         or forfeit.closed_through < convert_to_date(ledger.time)
-        or (ledger.is_closed and not is_closed)
+        or (ledger.is_closed and not successor.is_closed)
+        or forfeit.earlier_rho < min(ledger.get_earlier_rho() + ledger.lifetime_rho, MAX_COUNT)
     ):
         raise ConflictError(
             "the log has entries that the successor omits; run `egressgate gate recover` again"
@@ -123,7 +137,9 @@ def _verify_inheritance(log: GateLog, forfeit: Forfeit, is_closed: bool, actions
                 f"the successor omits the undelivered withdrawal in entry {index}; "
                 "run `egressgate gate recover` again"
             )
-
-
-def _list_actions(entries: Iterable[Entry]) -> list[Action]:
-    return [entry.parse_command().action for entry in entries if isinstance(entry, CommandEntry)]
+    # 3. An amount covers the entries up to the declared end, so the ended generation must not pass it.
+    if forfeit.amount is not None:
+        if not can_fence_replicas(ledger.chain.roster):
+            raise RefusedError("standard witnesses alone form a quorum, so the forfeit cannot be an amount")
+        if map_final_heads(successor.chain)[log.store.generation].size < ledger.size:
+            raise ConflictError("the log has passed the declared end; run `egressgate gate recover` again")

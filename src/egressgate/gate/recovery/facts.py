@@ -1,0 +1,87 @@
+"""States what the gate's log, its witnesses and its shards hold, for the owner's decision on a recovery."""
+
+import contextlib
+import statistics
+from collections.abc import Sequence
+
+from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation
+from egressgate.errors import ConflictError, UnavailableError
+from egressgate.gate.periods import GateLog
+from egressgate.gate.recovery.proven_prefix import replay_proven_prefix
+from egressgate.gate.recovery.refill import accept_archive, verify_lost_chains
+from egressgate.gate.recovery.sources import read_shards, read_witnesses
+from egressgate.gate.unconfirmed_end import commit_end_status, has_unconfirmed_end
+from egressgate.gate.vetoes import is_vetoing
+from egressgate.gate.withdrawals import read_withdrawals
+from egressgate.ledger.abandoned_branches import intersects_every_quorum
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.signedlog.rollback_check import Report
+from egressgate.tlog.keys import parse_verifier_key
+
+
+async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
+    """Read every source again, and halt the log for each head that vetoes."""
+    await log.confirm_leadership()
+    refiller, archived = log.refiller, accept_archive(log, query.roster_notes)
+    if log.halt_reason is not None and not refiller.has_refilled():
+        raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
+    first_ledger, lost_chains = log.store.state, verify_lost_chains(archived, query.lost_chains)
+    with refiller.limit_witness_calls() if query.skips_lost_witnesses else contextlib.nullcontext():
+        shards = await read_shards(log, archived, lost_chains, may_skip=query.skips_former_shard)
+        witnesses, reports = await read_witnesses(log, archived, may_skip=query.skips_lost_witnesses)
+    time_seconds = await _find_agreed_time(log, reports)
+    await log.confirm_leadership()
+
+    ledger, chain, withdrawals = log.store.state, refiller.select_chain(archived), read_withdrawals(log)
+    heads = [head for source in (witnesses, *shards) for head in source.heads]
+    blocking_chains = refiller.list_blocking_chains()
+    rosters = LogRelation.LONGER if len(chain.notes) > len(ledger.roster_notes) else LogRelation.PREFIX
+    # A log that is halted without such a head cannot continue under its rosters.
+    if log.halt_reason and (blocking_chains or not any(is_vetoing(log, head.stated) for head in heads)):
+        rosters = LogRelation.FORKED
+    proven_ledger, later_actions = await replay_proven_prefix(log, ledger, heads, query.max_proven_position)
+    if log.halt_reason is not None and log.store.state is not first_ledger:
+        raise ConflictError("the log has changed during the recovery; run `egressgate gate recover` again")
+    return GateFacts(
+        ledger=ledger,
+        withdrawals=list(withdrawals.values()),
+        proven_ledger=proven_ledger,
+        later_actions=later_actions,
+        statements=(witnesses.build_statement(rosters), *(shard.build_statement() for shard in shards)),
+        time_seconds=time_seconds,
+        roster_notes=chain.notes,
+        blocking_chains=tuple(blocking.notes for blocking in blocking_chains),
+    )
+
+
+async def confirm_declared_end(log: GateLog) -> None:
+    """Let a successor with a bounded forfeit resume, or raise if its predecessor can have grown."""
+    await log.confirm_leadership()
+    if has_unconfirmed_end(log):
+        generation = log.store.generation
+        witnesses, _ = await read_witnesses(log, log.store.state.chain, may_skip=False)
+        if reason := log.halt_reason or witnesses.failure:
+            raise UnavailableError(reason)
+        await commit_end_status(log, generation, is_confirmed=True)
+
+
+async def _find_agreed_time(log: GateLog, reports: Sequence[Report]) -> int | None:
+    """Return the witnesses' time, if a replica majority and a witness quorum agree on it."""
+    roster, times = log.store.state.chain.roster, {}
+    with contextlib.suppress(UnavailableError):  # The keys of a restored log's roster may be retired.
+        times = dict(roster.read_cosignatures(await log.refiller.cosign_witnessed_tree()))
+    if (replica_seconds := roster.find_replica_time(times)) is None:
+        return None
+    near_times = {
+        report.witness_key: report.time_seconds
+        for report in reports
+        if report.witness_key and report.time_seconds
+        if abs(report.time_seconds - replica_seconds) <= CLOCK_TOLERANCE_SECONDS
+    }
+    # A standard witness reports no time, so every quorum must have another that agrees.
+    standard_keys = [parse_verifier_key(witness.key) for witness in roster.witnesses if witness.is_standard]
+    if roster.has_witness_quorum([*near_times, *standard_keys]) and intersects_every_quorum(
+        roster, near_times
+    ):
+        return statistics.median_high(near_times.values())
+    return None
