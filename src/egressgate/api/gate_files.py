@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.gate import RandomId, TotalsUpload
-from egressgate.api.log import Message
+from egressgate.api.log import Empty, Message
 from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.payload_file import PayloadFile
@@ -58,6 +58,14 @@ class PreparationReply(Message, frozen=True, kw_only=True):
     needs_totals: bool  # False if the ledger would admit none of the queries.
 
 
+class FileProgress(Message, frozen=True, kw_only=True):
+    """Of the payload file that the leader has last sent chunks of, to a follower or the shard."""
+
+    idle_seconds: Annotated[float, msgspec.Meta(ge=0)] | None  # Since then. None if it has sent none.
+    sent_bytes: Count
+    size_bytes: Count
+
+
 # Role releaser. Leader only. The leader noises the totals that follow, and a majority stores their files.
 # Only a release request commits them. A replica of 0.6.0 answers with NotFoundError.
 PREPARE_RELEASE = Endpoint("/v1/prepare-release", PreparationRequest, PreparationReply)
@@ -65,6 +73,8 @@ PREPARE_RELEASE = Endpoint("/v1/prepare-release", PreparationRequest, Preparatio
 UPLOAD_TOTALS = Endpoint(
     "/v1/totals-chunks", TotalsChunks, MissingTotals, (MAX_TOTALS_RANGE_CHUNK_COUNT + 1) * CHUNK_SIZE_BYTES
 )
+# Role releaser. Leader only. A replica of 0.6.0 answers with NotFoundError.
+READ_FILE_PROGRESS = Endpoint("/v1/file-progress", Empty, FileProgress)
 # Roles releaser, auditor and owner. Any verified replica, for a witnessed index. NotFoundError if it is lost.
 READ_RELEASE_CHUNKS = Endpoint("/v1/release-chunks", ReleaseChunksRequest, Chunks)
 

@@ -9,7 +9,7 @@ import typer
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
-    TimeoutOption,
+    check_timeout,
     create_app,
     escape_text,
     format_example,
@@ -18,6 +18,7 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
+from egressgate.cli.progress import display_progress
 from egressgate.cli.window_option import parse_window
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.node.event_loop import run_event_loop
@@ -64,7 +65,15 @@ def release_outcomes(
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show skipped rows and cost; charge and send nothing.")
     ] = False,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: Annotated[
+        float | None,
+        typer.Option(
+            "--timeout",
+            metavar="S",
+            callback=lambda value: value if value is None else check_timeout(value),
+            help=f"Exit with 75 after S seconds; by default, {DEFAULT_TIMEOUT_SECONDS:g} without progress.",
+        ),
+    ] = None,
     is_json: JsonOption = False,
 ) -> None:
     """Clip outcome files and release them through the gate.
@@ -84,7 +93,7 @@ def release_outcomes(
                         base_version=base_version,
                         allow_partial=allow_partial,
                         allow_unsealed=allow_unsealed,
-                        timeout_seconds=timeout_seconds,
+                        timeout_seconds=timeout_seconds or DEFAULT_TIMEOUT_SECONDS,
                     )
                 return await client.release(
                     outcomes,
@@ -100,7 +109,8 @@ def release_outcomes(
                     _print_unsubmitted(client.config.site, window_date, names, error)
                 raise
 
-    report = run_event_loop(run_release())
+    with display_progress():
+        report = run_event_loop(run_release())
     text = _format_dry_run(report) if isinstance(report, DryRunReport) else _format_releases(report)
     print_result(report, text, is_json)
     for warning in report.warnings:

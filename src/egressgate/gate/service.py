@@ -9,7 +9,7 @@ from egressgate import __version__
 from egressgate.api import gate
 from egressgate.api.awaited_servers import GET_AWAITED_SERVERS
 from egressgate.api.commands import GET_CLOCK, GET_TIME, LIST_QUERY_NAMES, READ_COMMAND, TimeReply
-from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS
+from egressgate.api.gate_files import PREPARE_RELEASE, READ_FILE_PROGRESS, UPLOAD_TOTALS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.api.node_status import CHECK_STOP, CONFIRM_COPY, READ_BUILD_INFO, BuildInfo
 from egressgate.api.path_check import CHECK_PATHS
@@ -45,6 +45,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.erasure_delivery import deliver_erasures_forever
+from egressgate.gate.file_progress import read_file_progress
 from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
 from egressgate.gate.path_check import PathChecker
@@ -132,6 +133,7 @@ class GateService:
         router.add_endpoint(
             PROVE_ROSTER, lambda message, _: log.prove_roster(message.challenge), ("releaser",)
         )
+        router.add_endpoint(READ_FILE_PROGRESS, lambda *_: read_file_progress(log), ("releaser",))
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
         router.add_endpoint(
             gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)

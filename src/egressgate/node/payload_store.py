@@ -27,6 +27,7 @@ from egressgate.errors import (
 from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests, count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_CHUNK_REQUEST_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
+from egressgate.node.sent_files import SentFiles
 from egressgate.storage.interfaces import Directory
 from egressgate.transport.interfaces import Result
 
@@ -96,6 +97,7 @@ class PayloadStore:
         self.directory_name = directory_name
         self.write_failure = write_failure or WriteFailure()
         self.written_range_count = 0
+        self.sent_files = SentFiles()
         self.on_damage: Callable[[PayloadFile], None] = lambda _: None
         self.erased_names: set[str] = (
             set()

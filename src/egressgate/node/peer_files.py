@@ -186,6 +186,8 @@ class PeerFiles:
         except NotFoundError:
             return b""
         self.served_range_count += 1
+        if store and data:
+            store.sent_files.record_advance(request.file, request.end)
         return data
 
     async def _copy_range(

@@ -38,7 +38,13 @@ from egressgate.releaser.sending.manual_days import (
     record_manual_attempt,
 )
 from egressgate.releaser.sending.schedule_warnings import list_schedule_warnings
-from egressgate.releaser.sending.submission import TotalsSubmitter, WaitFor, build_request, check_window
+from egressgate.releaser.sending.submission import (
+    TotalsSubmitter,
+    WaitFor,
+    build_request,
+    check_window,
+    resolve_timeout,
+)
 from egressgate.releaser.sources.files import FileListing, Outcomes, find_outcome_files
 from egressgate.releaser.stores.client_calls import ClientCalls
 from egressgate.releaser.stores.marker import check_base_version
@@ -54,6 +60,7 @@ class ReleaseClient(TotalsSubmitter):
     """A site's connection to its gate. Inside `async with`, it stays open between runs.
 
     `timeout_seconds` bounds the time spent waiting for the gate, and excludes the time spent reading files.
+    Where it defaults to None, a release waits for 60 s after its payload files have last advanced.
     Every method is safe to repeat: a key that has a release returns the original.
     """
 
@@ -78,7 +85,7 @@ class ReleaseClient(TotalsSubmitter):
         allow_partial: bool = False,
         allow_unsealed: bool = False,
         wait_for: WaitFor = "delivered",
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
     ) -> ReleaseReport:
         """Release the named queries (default: all that are due) over files, directories or a table.
 
@@ -100,12 +107,13 @@ class ReleaseClient(TotalsSubmitter):
         except InputError as error:
             # A repeat needs no files, because the gate returns each original without its totals.
             check_window(window)
+            call_timeout_seconds = resolve_timeout(timeout_seconds)
             try:
-                ledger = await self.fetch_ledger(timeout_seconds)
+                ledger = await self.fetch_ledger(call_timeout_seconds)
                 encoded_plan = require_plan(ledger.plan)
                 names = query_names or list_due_names(decode_plan(encoded_plan), window)
                 released_names = set(names) & await self.fetch_released_queries(
-                    ledger, window, timeout_seconds
+                    ledger, window, call_timeout_seconds
                 )
             except EgressGateError:
                 raise error from None
@@ -116,8 +124,8 @@ class ReleaseClient(TotalsSubmitter):
             warning = f"these are the original releases, and the files are now refused: {error}"
         totals, attempt_id = dict.fromkeys(names, b""), self.create_attempt_id()
         request = build_request(encoded_plan, totals, window, base_version, wait_for, attempt_id)
-        deadline = asyncio.get_running_loop().time() + timeout_seconds
-        report = await self._submit_request(request, totals, encoded_plan, deadline)
+        deadline = asyncio.get_running_loop().time() + call_timeout_seconds
+        report = await self._submit_request(request, totals, encoded_plan, deadline, timeout_seconds is None)
         return msgspec.structs.replace(report, warnings=[warning])
 
     async def _find_files(
@@ -145,12 +153,12 @@ class ReleaseClient(TotalsSubmitter):
         query_names: Collection[str],
         base_version: int | None,
         wait_for: WaitFor,
-        timeout_seconds: float,
+        timeout_seconds: float | None,
     ) -> ReleaseReport:
         loop = asyncio.get_running_loop()
         base_version = files.choose_base_version(base_version)
         attempt_id = self.create_attempt_id()
-        deadline = loop.time() + timeout_seconds
+        deadline, extends_deadline = loop.time() + resolve_timeout(timeout_seconds), timeout_seconds is None
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
             encoded_plan = await self.fetch_plan(deadline - loop.time())
             # The gate returns the original of a query that the plan has dropped since, and needs no totals.
@@ -158,7 +166,7 @@ class ReleaseClient(TotalsSubmitter):
             planned_names = [name for name in query_names if name not in dropped]
             if dropped and not planned_names:
                 request = build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
-                return await self._submit_request(request, dropped, encoded_plan, deadline)
+                return await self._submit_request(request, dropped, encoded_plan, deadline, extends_deadline)
             warnings = list_cadence_warnings(encoded_plan, window, (file.table for file in files))
             if (due_plan := encode_due_plan(encoded_plan, window, planned_names)) is None:
                 return ReleaseReport(site=self.config.site, window=window, releases=[], warnings=warnings)
@@ -188,7 +196,9 @@ class ReleaseClient(TotalsSubmitter):
             deadline = loop.time() + remaining_seconds
             try:
                 with policy_scope:
-                    report = await self._submit_request(request, payloads, encoded_plan, deadline)
+                    report = await self._submit_request(
+                        request, payloads, encoded_plan, deadline, extends_deadline
+                    )
             except ConflictError:
                 continue  # The owner changed the plan or the pinned policy while the files were read.
             await self._record_first_release(report, attempt_id)
@@ -296,7 +306,7 @@ def release_outcomes(
     base_version: int | None = None,
     allow_partial: bool = False,
     allow_unsealed: bool = False,
-    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: float | None = None,
 ) -> ReleaseReport:
     """Run `ReleaseClient.release` once, from code that has no event loop."""
 

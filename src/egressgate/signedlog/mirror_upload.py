@@ -67,6 +67,8 @@ async def upload_missing_files(
         )
         reply = await log.get_mirror().send_chunks(mirror, chunk_range, route)
         later_head = reply.head or later_head
+        if chunks and chunks.start not in reply.indexes:
+            log.payloads.sent_files.record_advance(file, max(0, file.chunk_count - len(reply.indexes)))
         return reply.indexes
 
     # A replica of 0.6.0 would journal a longer range as a relay, and serve that record to an auditor of

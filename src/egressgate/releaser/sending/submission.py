@@ -30,6 +30,7 @@ from egressgate.releaser.sending.manual_days import (
     ManualAttempt,
 )
 from egressgate.releaser.sending.totals_sender import TotalsSender, needs_chunks
+from egressgate.releaser.sending.transfer_monitor import TransferMonitor
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.stores.marker import check_base_version
 from egressgate.releaser.summed_tables import unpack_totals
@@ -76,7 +77,7 @@ class TotalsSubmitter(GateConnection):
         *,
         base_version: int | None = None,
         wait_for: WaitFor = "delivered",
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
         attempt_id: bytes | None = None,
         downloads_values: bool = True,
         readings: Mapping[str, TableReading] | None = None,
@@ -88,12 +89,14 @@ class TotalsSubmitter(GateConnection):
         Without `downloads_values`, a payload file's `values` are None. As a list, each takes 32 bytes.
         `readings` is for `releaser serve`. Without it, no replay of the release has the status "identical".
         """
-        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        deadline = asyncio.get_running_loop().time() + resolve_timeout(timeout_seconds)
         request = build_request(
             encoded_plan, payloads, window, base_version, wait_for, attempt_id or self.create_attempt_id()
         )
         request = self._add_readings(request, readings or {})
-        return await self._submit_request(request, payloads, encoded_plan, deadline, downloads_values)
+        return await self._submit_request(
+            request, payloads, encoded_plan, deadline, timeout_seconds is None, downloads_values
+        )
 
     def _add_readings(self, request: ReleaseRequest, readings: Mapping[str, TableReading]) -> ReleaseRequest:
         """They are also sent without a replay key, because the owner may set one before the commit."""
@@ -171,6 +174,7 @@ class TotalsSubmitter(GateConnection):
         payloads: Mapping[str, QueryTotals],
         encoded_plan: bytes,
         deadline: float,
+        extends_deadline: bool,
         downloads_values: bool = True,
     ) -> ReleaseReport:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
@@ -181,7 +185,14 @@ class TotalsSubmitter(GateConnection):
         sender = self._prepared_senders.pop(request.window, None)
         if sender is None or not sender.has_totals(payloads):
             sender = self._create_sender(payloads)
-        first_deadline = deadline
+        first_deadline, monitor = (
+            deadline,
+            TransferMonitor(self._get_gate(), extends_deadline=extends_deadline),
+        )
+
+        def get_deadline() -> float:
+            return first_deadline + sender.upload_seconds + monitor.extension_seconds
+
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
             # The gate must reply before the call times out, or "logged" would never be seen.
             wait_seconds = min(remaining_seconds / 2, CALL_TIMEOUT_SECONDS)
@@ -189,7 +200,7 @@ class TotalsSubmitter(GateConnection):
             next_poll_time = min(loop.time() + _MIN_POLL_INTERVAL_SECONDS, deadline)
             try:
                 reply = await sender.release_in_chunks(request, deadline)
-                deadline = first_deadline + sender.upload_seconds
+                deadline = get_deadline()
                 reply = reply or await self._call_release(request, deadline)
             except UnavailableError as error:
                 for name, release in releases.items():
@@ -213,6 +224,8 @@ class TotalsSubmitter(GateConnection):
             }
             request = msgspec.structs.replace(request, totals=unfinished)
             if unfinished:
+                await monitor.check_progress(deadline)
+                deadline = get_deadline()
                 await asyncio.sleep(max(next_poll_time - loop.time(), 0.001))
         for name, release in releases.items():
             if downloads_values and release.status in ("logged", "delivered") and release.values is None:
@@ -227,6 +240,10 @@ class TotalsSubmitter(GateConnection):
             releases=list(releases.values()),
             warnings=[each for each in (DECLINED_REASON, ERASED_REASON) if each in reasons],
         )
+
+
+def resolve_timeout(timeout_seconds: float | None) -> float:
+    return DEFAULT_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds
 
 
 def check_window(window: datetime.date) -> None:
