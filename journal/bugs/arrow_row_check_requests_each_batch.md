@@ -10,7 +10,7 @@
 
 **Test.** `test_search_for_repetitions_makes_no_request_for_each_arrow_batch`.
 
-**Cost.** Larger Arrow files, and Parquet files, still take requests for each batch or row group, as the manual says. The tester measured 300,000 rows (10 MB) in 300 Parquet row groups,
+**Cost.** Larger Arrow files still take requests for each batch, as the manual says. The tester measured 300,000 rows (10 MB) in 300 Parquet row groups,
 with `release --dry-run` and the same store: 35 s and 1,597 requests, against 1.8 s with `equal_rows = "count"`. Before the fix, the Arrow file took 936 requests, about three for each batch, which a larger one still needs.
 
-**Open** for Parquet. `test_search_for_repetitions_makes_no_request_for_each_row_group` is expected to fail.
+**Parquet.** Row groups are now read from ranges that double in size, up to the same sixteenth. `test_search_for_repetitions_makes_no_request_for_each_row_group` failed before.

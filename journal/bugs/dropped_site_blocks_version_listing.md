@@ -7,7 +7,7 @@
 
 **Cause.** These commands read the entries of each site with new entries, and need its enrolment for that. A version holds no enrolment.
 
-**Open.** Only the error has changed, and now names this case. Skipping the site would give an incomplete list that looks complete, and `erased_inputs` cannot describe it, because only its entries have the windows and queries.
-A fix needs a new field in both results, and was not attempted.
+**Fix.** Once the site is removed, `model show --releases` and `stats export --allow-partial` skip it, and name it under `dropped_sites`, so that the list does not look complete. `erased_inputs` cannot describe it, because only its entries have the windows and queries.
+`model verify` refuses the version, as after an erasure.
 
-**Test.** `test_version_that_used_a_dropped_site_lists_the_other_releases` in `integration/test_vendor_key.py`, which is expected to fail. It also checks the error.
+**Test.** `test_version_that_used_a_dropped_site_lists_the_other_releases` in `integration/test_vendor_key.py`, which failed before.

@@ -23,7 +23,6 @@ from tests.integration.test_proposals import (
 )
 from tests.integration.test_vendor_authority import install_files
 from tests.support.cluster import SITE, run_cli
-from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 from tests.support.soft_hsm import SoftToken
 
@@ -118,7 +117,6 @@ def test_removal_ends_the_deferral_of_a_dropped_site_that_a_merge_has_used(tmp_p
         assert cluster.run_as("operator", "vendor", "rebuild-registry")["unrecovered_sites"] == []
 
 
-@mark_known_issue("reading a version's releases needs the enrolment of each site with new entries")
 def test_version_that_used_a_dropped_site_lists_the_other_releases(tmp_path):
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.start_nodes([node.name for node in cluster.nodes])
@@ -132,9 +130,15 @@ def test_version_that_used_a_dropped_site_lists_the_other_releases(tmp_path):
         cluster.run_as(*ROTATION, "--resume")
         cluster.run_as("operator", "vendor", "remove-site", "forged", "--yes", "--erase")
 
-        result = cluster.run_as("operator", "model", "show", 1, "--releases", expected_exit_code=None)
-        assert "releases" in result or "has dropped the site" in str(result), result
-        require_promise(SITE in {each["site"] for each in result.get("releases", ())}, result)
+        result = cluster.run_as("operator", "model", "show", 1, "--releases")
+        assert ({each["site"] for each in result["releases"]}, result["dropped_sites"]) == (
+            {SITE},
+            ["forged"],
+        )
+        refusal = cluster.run_as("operator", "model", "verify", 1, expected_exit_code=2)
+        assert "forged, which was removed" in refusal["error"]["message"]
+        export = cluster.run_as("operator", "stats", "export", "--allow-partial")
+        assert (export["release_count"], export["dropped_sites"]) == (len(result["releases"]), ["forged"])
 
 
 def test_new_key_can_be_in_a_token(create_cluster, tmp_path, monkeypatch):

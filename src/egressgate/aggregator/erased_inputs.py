@@ -46,12 +46,17 @@ def summarize_erased_inputs(version: int, releases: Sequence[ListedRelease]) -> 
     ]
 
 
-def refuse_erased_inputs(inputs: Sequence[ErasedInputs]) -> NoReturn:
-    names = [each.format_text() for each in inputs[:_MAX_NAMED_SITE_COUNT]]
-    if len(inputs) > len(names):
-        names.append(f"and {len(inputs) - len(names):,} more sites")
+def refuse_missing_inputs(
+    version: int, inputs: Sequence[ErasedInputs], dropped_sites: Sequence[str]
+) -> NoReturn:
+    names = [
+        *(each.format_text() for each in inputs),
+        *(f"{site}, which was removed" for site in dropped_sites),
+    ]
+    if (omitted_count := len(names) - _MAX_NAMED_SITE_COUNT) > 0:
+        names[_MAX_NAMED_SITE_COUNT:] = [f"and {omitted_count:,} more sites"]
     raise NotFoundError(
-        f"version {inputs[0].version} can no longer be recomputed, which does not show it to be wrong. "
+        f"version {version} can no longer be recomputed, which does not show it to be wrong. "
         f"It read payloads that were since erased or expired: {'; '.join(names)}. "
         "`egressgate stats export --allow-partial` gives the statistics of the remaining releases"
     )

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
-from egressgate.aggregator.erased_inputs import ErasedInputs, refuse_erased_inputs, summarize_erased_inputs
+from egressgate.aggregator.erased_inputs import ErasedInputs, refuse_missing_inputs, summarize_erased_inputs
 from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
 from egressgate.aggregator.lost_payloads import check_lost_payloads
@@ -18,6 +18,7 @@ from egressgate.aggregator.model_download import download_model
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
+from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.results import (
     ListedRelease,
     SiteSummary,
@@ -56,6 +57,7 @@ class Recomputation:
     statistics: list[Statistic]
     # If there are any, nothing was rebuilt, and `statistics` is empty.
     erased_inputs: tuple[ErasedInputs, ...] = ()
+    dropped_sites: tuple[str, ...] = ()  # Likewise. No shard serves their entries.
 
 
 async def list_versions(session: Session) -> list[VersionSummary]:
@@ -97,13 +99,13 @@ async def describe_version(
             return detail
         previous = await _fetch_previous(session, history, logged)
         with open_release_store() as store:
-            releases = _list_releases(
-                payload, await _read_listed_ranges(session, history, logged, payload, previous, store)
-            )
+            source = await _read_listed_ranges(session, history, logged, payload, previous, store)
+            releases = _list_releases(payload, source)
     return replace(
         detail,
         releases=[release for release in releases if release.reason is None],
         excluded_releases=[release for release in releases if release.reason is not None],
+        dropped_sites=_list_dropped_sites(payload, source),
     )
 
 
@@ -150,10 +152,14 @@ async def _rebuild_version(
             session, history, logged, payload, previous, store, locations, recipe
         )
         scan_version = functools.partial(_scan_version, session, payload, source)
-        if erased_inputs := _list_erased_inputs(logged, payload, source):
+        erased_inputs, dropped_sites = (
+            _list_erased_inputs(logged, payload, source),
+            _list_dropped_sites(payload, source),
+        )
+        if erased_inputs or dropped_sites:
             if not allows_erased:
-                refuse_erased_inputs(erased_inputs)
-            result = Recomputation(summary, len(payload.sites), [], tuple(erased_inputs))
+                refuse_missing_inputs(summary.version, erased_inputs, dropped_sites)
+            result = Recomputation(summary, len(payload.sites), [], tuple(erased_inputs), dropped_sites)
             return result, _select_remaining(payload, source), scan_version
         # Retention depends on the merge's date, so only the version can say whose had ended.
         erased = _select_exclusions(payload, lambda reason: reason == "erased")
@@ -220,6 +226,15 @@ def _select_exclusions(
     }
 
 
+def _list_dropped_sites(payload: FleetUsage, source: MergeInput) -> tuple[str, ...]:
+    """Return the sites with new entries that `_read_listed_ranges` has skipped."""
+    return tuple(
+        usage.site
+        for usage in payload.sites
+        if usage.slot not in source.enrolments and any(item.start < item.end for item in usage.ranges)
+    )
+
+
 def _list_erased_inputs(logged: LoggedVersion, payload: FleetUsage, source: MergeInput) -> list[ErasedInputs]:
     """Every exclusion but "absurd" follows from the entries alone."""
     unread = _select_exclusions(payload, lambda reason: reason != "absurd")
@@ -273,9 +288,11 @@ async def _read_listed_ranges(
         cursors.append(cursor)
         if usage.frontiers != cursor.frontiers:
             if usage.slot not in enrolments:
+                if select_removed_sites(session.model_log_client.history_chain, [usage]):
+                    continue
                 raise InputError(
-                    f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}. "
-                    "If `vendor rotate-key` has dropped the site, this version's releases cannot be read"
+                    f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}, or, if `vendor "
+                    f"rotate-key` has dropped the site, `egressgate vendor remove-site {usage.site} --erase`"
                 )
             heads = [(item.end, bytes.fromhex(item.root)) for item in usage.ranges]
             reads.append(

@@ -87,6 +87,7 @@ class VersionDetail(VersionSummary, frozen=True, kw_only=True):
     sites: list[SiteSummary]
     releases: list[ListedRelease] | None = None  # Exactly those that were used, if they were requested.
     excluded_releases: list[ListedRelease] | None = None
+    dropped_sites: tuple[str, ...] = ()  # Both lists omit these removed sites, whose enrolments are gone.
 
 
 def summarize_version(version: LoggedVersion, state: VersionState) -> VersionSummary:

@@ -38,6 +38,7 @@ class StatisticsExport:
     statistics: list[PooledStatistic]
     ratios: list[PooledRatio]
     erased_inputs: tuple[ErasedInputs, ...] = ()  # If there are any, every figure above omits them.
+    dropped_sites: tuple[str, ...] = ()  # Likewise: removed sites whose enrolments are gone.
     is_pending: bool = False  # No version has these releases yet, and `version` is the next number.
     deferred_sites: dict[str, str] = field(default_factory=dict)  # Why pending figures omit each of them.
 
@@ -69,12 +70,14 @@ async def export_statistics(
     locations = await locate_sites(session)  # Once, because it waits for each unreachable shard.
     versions = range(first_version, last.version + 1)
     erased_inputs: list[ErasedInputs] = []
+    dropped_sites: set[str] = set()
     open_version = functools.partial(
         open_recomputation, session, locations=locations, allows_erased=allow_partial
     )
     for version in versions:
         async with open_version(version) as (result, definitions, run_scan):
             erased_inputs += result.erased_inputs
+            dropped_sites.update(result.dropped_sites)
             await totals.add_releases(definitions, version, run_scan)
     if totals.has_later_name:  # The pairs lack the releases from before a query got its name.
         totals.pairs.clear()
@@ -88,6 +91,7 @@ async def export_statistics(
         enrolled_site_count=result.site_count,
         release_count=totals.release_count,
         erased_inputs=tuple(erased_inputs),
+        dropped_sites=tuple(sorted(dropped_sites)),
         statistics=totals.list_statistics(),
         ratios=totals.list_ratios(),
     )

@@ -201,6 +201,7 @@ def _format_detail(detail: VersionDetail) -> str:
         tables.append(
             format_table(header, map(_format_release, detail.releases + (detail.excluded_releases or [])))
         )
+    tables += (f"PARTIAL: this list omits the removed site {site}" for site in detail.dropped_sites)
     return "\n\n".join(tables)
 
 

@@ -139,7 +139,8 @@ def show_statistics(
 
 def _write_csv(output: codecs.StreamWriter, result: "StatisticsExport", is_by_base_version: bool) -> None:
     erased_count = sum(each.release_count for each in result.erased_inputs)
-    partial_cells = {"erased_release_count": erased_count} if erased_count else {}
+    counts = {"erased_release_count": erased_count, "dropped_site_count": len(result.dropped_sites)}
+    partial_cells = {name: count for name, count in counts.items() if count}
     writer = csv.DictWriter(output, (*CSV_HEADER, *partial_cells))
     writer.writeheader()
     writer.writerows(
@@ -255,6 +256,7 @@ def _format_export(result: "StatisticsExport") -> str:
             f"PARTIAL: these figures omit erased inputs of version {each.version}: {each.format_text()}"
             for each in result.erased_inputs
         ),
+        *(f"PARTIAL: these figures omit the removed site {site}" for site in result.dropped_sites),
         format_table(header, _list_text_rows(result)),
     ]
     if result.ratios:

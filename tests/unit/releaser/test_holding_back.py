@@ -878,9 +878,7 @@ def test_search_for_repetitions_makes_no_request_for_each_arrow_batch(tmp_path: 
     assert len(requests) < 400
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/arrow_row_check_requests_each_batch.md"
-)
+@mock.patch("egressgate.releaser.stores.hedging._MAX_ATTEMPT_COUNT", 1)  # A busy machine causes hedges.
 def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Path) -> None:
     (tmp_path / "bucket").mkdir()
     table = pa.table({"unit": range(200_000)})
@@ -888,8 +886,19 @@ def test_search_for_repetitions_makes_no_request_for_each_row_group(tmp_path: Pa
     requests, options = list[StoreRequest](), ReadOptions(has_distinct_rows=True)
     with serve_object_store(tmp_path, requests.append) as template:
         files = find_outcome_files(template.format("bucket/a.parquet"))
-        compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
-    assert len(requests) < 100
+        with mock.patch("egressgate.releaser.totals.refuse_repeated_rows") as search:
+            compute_file_totals(encode_plan(COUNT_PLAN), files, options=options)
+        requests.clear()  # The sums have concurrent requests for the 100 row groups.
+        repeated_rows.refuse_repeated_rows(*search.call_args.args)
+    assert 0 < len(requests) < 25
+    pq.write_table(table.slice(199_000), tmp_path / "bucket/b.parquet")
+    with (
+        serve_object_store(tmp_path) as template,
+        pytest.raises(InputError, match=r"b\.parquet: its first row"),
+    ):
+        compute_file_totals(
+            encode_plan(COUNT_PLAN), find_outcome_files(template.format("bucket")), options=options
+        )
 
 
 @pytest.mark.parametrize("is_arrow", [False, True])

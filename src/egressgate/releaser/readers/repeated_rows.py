@@ -23,6 +23,7 @@ from egressgate.releaser.parts.arrow_types import TEXT_TYPES
 from egressgate.releaser.readers import arrow, delimited, json_lines
 from egressgate.releaser.readers.arrow_messages import FileRange, read_messages
 from egressgate.releaser.readers.base import DamagedFileError, build_index_columns
+from egressgate.releaser.readers.buffered_ranges import ReadAheadFile
 from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.readers.part_rows import read_comparable_rows
 from egressgate.releaser.readers.segments import attribute_errors, enable_prefetching
@@ -159,11 +160,13 @@ def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterato
         footer = Footer(source, file.size_bytes)  # pyarrow rejects some stored Arrow schemas.
         ranges, end = find_range_indexes(footer.key_values.get(METADATA_KEY)), 0
         ranges = {name: values for name, values in ranges.items() if len(values) == footer.row_count}
+        max_size_bytes = memory_limit_bytes // _ROW_GROUP_MEMORY_DIVISOR
+        remote_file = None if file.is_local else ReadAheadFile(source, file.size_bytes, max_size_bytes // 4)
         for group in footer.iterate_row_groups():
             start, end = end, end + parse_row_group(group, [])[0]
             try:
                 metadata = footer.template.open_reader(group).metadata
-                if metadata.row_group(0).total_byte_size > memory_limit_bytes // _ROW_GROUP_MEMORY_DIVISOR:
+                if metadata.row_group(0).total_byte_size > max_size_bytes:
                     continue
                 row_count, chunks = parse_row_group(
                     group, [(index, "") for index in range(metadata.num_columns)]
@@ -172,8 +175,14 @@ def _read_parquet_batches(file: OutcomeFile, memory_limit_bytes: int) -> Iterato
                 batch_row_count = min(
                     _PARQUET_BATCH_ROW_COUNT, 1 + _BATCH_VALUE_COUNT * row_count // value_count
                 )
+                offsets = [offset for chunk in chunks for offset in (chunk.stored.start, chunk.stored.stop)]
+                if remote_file is not None and offsets and max(offsets) - min(offsets) <= max_size_bytes:
+                    remote_file.load_range(min(offsets), max(offsets))
                 reader = pq.ParquetFile(
-                    source, metadata=metadata, buffer_size=_PARQUET_BUFFER_SIZE_BYTES, pre_buffer=False
+                    remote_file or source,
+                    metadata=metadata,
+                    buffer_size=_PARQUET_BUFFER_SIZE_BYTES,
+                    pre_buffer=False,
                 )
                 for batch in reader.iter_batches(batch_row_count, use_threads=False):
                     index_columns = build_index_columns(ranges, start, start + len(batch))
