@@ -207,14 +207,18 @@ class PayloadStore:
         names = {name.removesuffix(PARTIAL_SUFFIX) for name in self._directory.list_names()}
         return sorted(filter(_NAME_PATTERN.fullmatch, names))
 
+    def select_unused_names(self, names: Iterable[str]) -> list[str]:
+        """Return those of `names` that no holder and no transfer names."""
+        self._expire_transfers()
+        in_use = {*self._hold_counts, *self._transfer_times, *self._locks}
+        return [name for name in names if name not in in_use]
+
     async def delete_files(self, names: Iterable[str]) -> list[str]:
         """Delete the files that no holder and no transfer names, and return their names.
 
         They are unlinked before the first suspension, so the caller's reason to delete them still holds.
         """
-        self._expire_transfers()
-        in_use = {*self._hold_counts, *self._transfer_times, *self._locks}
-        deleted_names = [name for name in names if name not in in_use]
+        deleted_names = self.select_unused_names(names)
         for name in deleted_names:
             self._delete_file(name)
         if deleted_names:

@@ -45,9 +45,9 @@ class OrphanCollector:
 
     async def delete_orphans(self) -> None:
         node, payloads = self._node, self._replica.payloads
-        # 1. Usually the derived index names every file.
+        # 1. Usually the derived index names every unused file. Step 2 costs a round of cosignatures.
         indexed_names = {file.name for leaf in self._replica.store.files.leaves for file in leaf.files}
-        names = set(payloads.list_names()) - indexed_names - self._logged_names
+        names = set(payloads.select_unused_names(payloads.list_names())) - indexed_names - self._logged_names
         if not names or not node.is_verified:
             return
         # 2. This replica's log covers the heads of the witnesses and of the mirror.
