@@ -64,6 +64,7 @@ class FactsQuery(Message, frozen=True, kw_only=True):
     skips_lost_witnesses: bool = False
     # The end of the prefix that the log is known to share with every vetoing source of the owner.
     max_proven_position: PrefixPosition | None = None
+    previews_refill: bool = False  # State the log that a refill would leave, and write nothing.
 
 
 class GateFacts(Message, frozen=True, kw_only=True):
@@ -76,6 +77,7 @@ class GateFacts(Message, frozen=True, kw_only=True):
     statements: tuple[SourceStatement, ...]  # Of the witnesses, the present shard and each former shard.
     # Read after every head. None unless a replica majority and a witness quorum agree on it.
     time_seconds: int | None
+    previewed_count: int = 0  # With `previews_refill`: the entries that a refill would copy.
     roster_notes: RosterNotes = ()  # The selected chain, which a successor extends.
     blocking_chains: tuple[RosterNotes, ...] = ()  # Witnesses' branches that the successor must supersede.
 

@@ -18,6 +18,7 @@ from egressgate.ledger.entries import (
     CommandEntry,
     PeriodEntry,
     ReleaseEntry,
+    format_plan_key,
     format_release_key,
 )
 from egressgate.ledger.log_state import Entry
@@ -84,8 +85,14 @@ class PlanHistory:
             )
             # The ledger refuses a weekly query too, but a scheduler skips only what this method predicts.
             weekly_reason = f"{CADENCE_REASON_PREFIX}a recovery closed the week {week[0]} to {window}"
-            queries = filter(None, map(plan.queries_by_name.get, names))
-            return {query.name: reason if query.cadence == "day" else weekly_reason for query in queries}
+            may_be_weekly = self._may_have_lost_week(week[0])
+            refusals = {
+                query.name: reason if query.cadence == "day" else weekly_reason
+                for query in filter(None, map(plan.queries_by_name.get, names))
+                if may_be_weekly or query.cadence != "day"
+            }
+            if may_be_weekly:
+                return refusals
         for other_bytes in set(self._iterate_week_plans(window, today)) - {plan_bytes}:
             weekly_rows = WeeklyRows(decode_plan(other_bytes))
             for query in filter(None, map(plan.queries_by_name.get, names)):
@@ -95,6 +102,21 @@ class PlanHistory:
                         f"the week {week[0]} to {week[-1]}, so they cannot be released as one day"
                     )
         return refusals
+
+    def _may_have_lost_week(self, monday: datetime.date) -> bool:
+        """Return whether an ended generation can have had a weekly query since `monday`."""
+        store, generation = self._log.store, self._log.store.generation - 1
+        if store.state.forfeit is None or store.state.forfeit.amount is None:  # Only an amount lost no plan.
+            return True
+        leaves = (store.read_leaf(generation, index)[0] for index in range(store.heads[generation].size))
+        entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+        first_period = next((entry for entry in entries if isinstance(entry, PeriodEntry)), None)
+        if first_period is None or (generation and convert_to_date(first_period.time) >= monday):
+            return True
+        digests = store.list_key_suffixes(generation, format_plan_key(""))
+        indexes = filter(None, (store.find_index(generation, format_plan_key(digest)) for digest in digests))
+        plans = (decode_plan(store.read_leaf(generation, index)[0].payload) for index in indexes)
+        return any(query.cadence == "week" for plan in plans for query in plan.queries)
 
     def _iterate_week_plans(self, window: datetime.date, today: datetime.date) -> Iterator[bytes]:
         """Yield each plan for whose week the rows of `window` may have been written or released."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -145,6 +145,16 @@ class MirrorCopier:
         )
         command_entries = branch.command_entries + _list_commands(draft.leaves)
         return Branch(draft.state, command_entries, branch.fork_index, releases, heads)
+
+    async def iterate_later_pages(self, chain: RosterChain) -> AsyncIterator[Draft[Any]]:
+        """Yield the verified pages that follow the log's last entry in the shard of `chain`."""
+        outbound, state = self._replica.outbound, self._store.state
+        for generation in range(self._store.generation, chain.roster.generation + 1):
+            while (page := await outbound.fetch_mirror_page(chain, generation, state.size)).leaves:
+                _verify_page(chain, generation, draft := Draft(state), page)
+                yield draft
+                state = draft.state
+            state = SiteLedger()
 
     async def discard_leaves(self, generation: int, size: int) -> None:
         """Remove the leaves of `generation` from index `size`, which must have no receipt."""

@@ -116,6 +116,7 @@ class Refiller:
         self._get_mirror = get_mirror
         self._lock = asyncio.Lock()
         self.copier = MirrorCopier(replica)
+        self.iterate_later_pages = self.copier.iterate_later_pages
         self.lacks_keys = replica.key_check.lacks_keys
         self._branches_by_shard: dict[str, list[Branch]] = {}  # By key, from each shard's last refill.
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.
@@ -209,7 +210,9 @@ class Refiller:
             None if has_quorum else f"no witness quorum listed its trees of generation {generation}",
         )
 
-    async def survey_witnesses(self, archived: RosterChain) -> tuple[list[Report], str | None]:
+    async def survey_witnesses(
+        self, archived: RosterChain, *, is_read_only: bool = False
+    ) -> tuple[list[Report], str | None]:
         """Halt the log if the witnesses of the newest chain hold more. It may know only earlier ones.
 
         Return their reports, and why those form no quorum, if they do not.
@@ -218,7 +221,8 @@ class Refiller:
         self.archived_notes = archived.notes
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
-            await self.discard_abandoned_rosters(chain)
+            if not is_read_only:
+                await self.discard_abandoned_rosters(chain)
             probe_note = await self._build_probe_note(chain)
             reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
             await replica.node.confirm_leadership()

@@ -23,13 +23,16 @@ from egressgate.api.recovery_facts import (
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.api.shard import DELIVER
 from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.ledger.commands import ActivateFormat, Resume, build_opening_commands
+from egressgate.ledger.commands import ActivateFormat, ApprovePlan, Resume, build_opening_commands
+from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.owner.recovery.cost import build_bounded_forfeit
+from egressgate.privacy.plan import encode_plan, parse_plan_toml
 from egressgate.transport.interfaces import Request
 from egressgate.transport.signed import verify_request
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until
+from tests.support.site_log import START_DATE, WEEKLY_PLAN_TOML
 from tests.support.successor import build_start
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_standard_witnesses import list_log_keys, start_witnesses
@@ -246,3 +249,43 @@ async def test_emptied_gate_signs_only_reads_of_the_model_log(site):
     assert signer in site.keys.ledger.chain.roster.list_replica_keys()
     with pytest.raises(InputError):
         await site.call_gate("owner", SIGN_MODEL_LOG_READ, replace(read, path=DELIVER.path))
+
+
+@simulate_site(log_format=4)
+async def test_preview_states_the_refilled_log_and_copies_nothing(site):
+    await site.release_window(1)
+    mirrored_ledger = await site.fetch_ledger()
+    (end,) = await lose_releases(site)
+    await site.restore_gates([EMPTY_BACKUP] * len(site.gates))
+    facts = await fetch_facts(site, previews_refill=True)
+    assert (facts.ledger, facts.proven_ledger) == (mirrored_ledger, mirrored_ledger)
+    assert list_vetoes(facts) == {(0, end.size, LogRelation.LONGER)}
+    assert (await site.fetch_ledger()).size == 1
+    assert facts.previewed_count == (await site.refill_log()).refilled_count == mirrored_ledger.size - 1
+
+
+@pytest.mark.parametrize(
+    ("is_bounded", "was_weekly", "expected_status"),
+    [(True, False, "delivered"), (True, True, "refused"), (False, False, "refused")],
+)
+def test_sunday_of_the_recovery_stays_open_unless_a_weekly_plan_can_have_covered_it(
+    is_bounded: bool, was_weekly: bool, expected_status: str
+) -> None:
+    @simulate_site(log_format=4)
+    async def run_scenario(site: SimulatedSite) -> None:
+        daily_plan = (await site.fetch_ledger()).plan
+        weekly_plan = encode_plan(parse_plan_toml(WEEKLY_PLAN_TOML))
+        for plan in (weekly_plan, daily_plan) if was_weekly else ():
+            await site.submit_action(ApprovePlan(plan_sha256=compute_payload_digest(plan)), payload=plan)
+        (end,) = await lose_releases(site)
+        bootstrap = sign_successor(site, await fetch_facts(site), end, is_bounded=is_bounded)
+        await site.call_gate("owner", gate.START_SUCCESSOR, bootstrap)
+        await site.call_gate("owner", FINISH_RECOVERY, NO_RESTORE)
+        await site.submit_action(Resume())
+        day_count = 6 - START_DATE.weekday()
+        site.world.time_offset_seconds += day_count * 86_400
+        outcome = (await site.release_window(-day_count))[-1]
+        assert outcome.status == expected_status
+        assert expected_status == "delivered" or "part of the week" in outcome.reason
+
+    run_scenario()

@@ -4,17 +4,20 @@ import contextlib
 import statistics
 from collections.abc import Sequence
 
-from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation
+from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation, PrefixPosition
+from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.errors import ConflictError, UnavailableError
 from egressgate.gate.periods import GateLog
+from egressgate.gate.recovery.preview import Preview, replay_shard_entries
 from egressgate.gate.recovery.proven_prefix import replay_proven_prefix
 from egressgate.gate.recovery.refill import accept_archive, verify_lost_chains
 from egressgate.gate.recovery.sources import read_shards, read_witnesses
 from egressgate.gate.unconfirmed_end import commit_end_status, has_unconfirmed_end
-from egressgate.gate.vetoes import is_vetoing
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
+from egressgate.ledger.commands import Action
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.rollback_check import Report
 from egressgate.tlog.keys import parse_verifier_key
 
@@ -23,30 +26,46 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
     """Read every source again, and halt the log for each head that vetoes."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, accept_archive(log, query.roster_notes)
-    if log.halt_reason is not None and not refiller.has_refilled():
+    if log.halt_reason is not None and not (refiller.has_refilled() or query.previews_refill):
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
     first_ledger, lost_chains = log.store.state, verify_lost_chains(archived, query.lost_chains)
     with refiller.limit_witness_calls() if query.skips_lost_witnesses else contextlib.nullcontext():
         shards = await read_shards(log, archived, lost_chains, may_skip=query.skips_former_shard)
-        witnesses, reports = await read_witnesses(log, archived, may_skip=query.skips_lost_witnesses)
+        witnesses, reports = await read_witnesses(
+            log, archived, may_skip=query.skips_lost_witnesses, is_read_only=query.previews_refill
+        )
     time_seconds = await _find_agreed_time(log, reports)
     await log.confirm_leadership()
 
-    ledger, chain, withdrawals = log.store.state, refiller.select_chain(archived), read_withdrawals(log)
+    chain = refiller.select_chain(archived)
+    preview = Preview(stored_ledger := log.store.state, list(read_withdrawals(log).values()))
+    if query.previews_refill:
+        await replay_shard_entries(log, chain, preview)
+    ledger, (witnesses, *shards) = preview.ledger, map(preview.restate_source, (witnesses, *shards))
     heads = [head for source in (witnesses, *shards) for head in source.heads]
+    vetoes = list_vetoing_heads(ledger, (head.stated for head in heads))
     blocking_chains = refiller.list_blocking_chains()
     rosters = LogRelation.LONGER if len(chain.notes) > len(ledger.roster_notes) else LogRelation.PREFIX
-    # A log that is halted without such a head cannot continue under its rosters.
-    if log.halt_reason and (blocking_chains or not any(is_vetoing(log, head.stated) for head in heads)):
+    # A refilled log that is halted without such a head cannot continue under its rosters.
+    if log.halt_reason and (blocking_chains or not (vetoes or query.previews_refill)):
         rosters = LogRelation.FORKED
-    proven_ledger, later_actions = await replay_proven_prefix(log, ledger, heads, query.max_proven_position)
+    end = PrefixPosition(ledger.chain.roster.generation, ledger.size)
+    is_continued = all(
+        veto.relation is LogRelation.LONGER and veto.generation >= end.generation for veto in vetoes
+    )
+    proven: tuple[SiteLedger | None, list[Action]]
+    if preview.copied_count and ledger.period and is_continued and end <= (query.max_proven_position or end):
+        proven = ledger, []
+    else:
+        proven = await replay_proven_prefix(log, stored_ledger, heads, query.max_proven_position)
     if log.halt_reason is not None and log.store.state is not first_ledger:
         raise ConflictError("the log has changed during the recovery; run `egressgate gate recover` again")
     return GateFacts(
         ledger=ledger,
-        withdrawals=list(withdrawals.values()),
-        proven_ledger=proven_ledger,
-        later_actions=later_actions,
+        withdrawals=list(preview.withdrawals),
+        proven_ledger=proven[0],
+        later_actions=proven[1],
+        previewed_count=preview.copied_count,
         statements=(witnesses.build_statement(rosters), *(shard.build_statement() for shard in shards)),
         time_seconds=time_seconds,
         roster_notes=chain.notes,

@@ -46,11 +46,11 @@ class Source(NamedTuple):
 
 
 async def read_witnesses(
-    log: GateLog, archived: RosterChain, *, may_skip: bool
+    log: GateLog, archived: RosterChain, *, may_skip: bool, is_read_only: bool = False
 ) -> tuple[Source, list[Report]]:
     """Return the witnesses' heads of every generation, and their reports on the newest."""
     refiller = log.refiller
-    reports, failure = await refiller.survey_witnesses(archived)
+    reports, failure = await refiller.survey_witnesses(archived, is_read_only=is_read_only)
     chain, heads = refiller.select_chain(archived), list[SourceHead]()
     for generation in range(chain.roster.generation + 1) if may_skip or failure is None else ():
         tree_heads, tree_failure = await _read_trees(log, chain, generation, may_skip)
