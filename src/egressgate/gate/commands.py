@@ -42,6 +42,7 @@ from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
+from egressgate.signedlog import roster_change
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
 
@@ -208,7 +209,7 @@ async def change_roster(log: GateLog, bootstrap: Bootstrap, roster_note: str) ->
         )
     if roster.owner_key != current.owner_key:
         check_bootstrap(log, bootstrap)
-    return await log.change_roster(roster_note)
+    return await roster_change.change_roster(log, roster_note)
 
 
 def _is_bootstrap_pending(log: GateLog, bootstrap: Bootstrap) -> bool:

@@ -29,6 +29,7 @@ from egressgate.lineage.model_ledger import ModelLedger
 from egressgate.lineage.usage_claims import UsageClaim
 from egressgate.modellog.roster_entries import restore_roster_entries
 from egressgate.node.backoff import Backoff
+from egressgate.signedlog import roster_change
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
@@ -82,7 +83,7 @@ class ModelMirror:
                     raise RefusedError(f"the model log cannot reach its new mirror: {error}") from error
             if new_chain.roster.last_witnessed is None:  # An override makes its own check.
                 await self._require_prefix()
-        return await self._log.change_roster(roster_note)
+        return await roster_change.change_roster(self._log, roster_note)
 
     async def stage_files(self, files: Sequence[PayloadFile]) -> None:
         """Put the files of the next leaf on a mirror majority. The largest is likeliest to be refused."""

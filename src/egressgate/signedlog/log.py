@@ -25,12 +25,10 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.abandoned_branches import map_final_heads
-from egressgate.ledger.chain import MAX_FORMAT_2_LINK_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.ledger.roster import Roster, TreeHead, Witness
-from egressgate.ledger.statement import parse_statement
-from egressgate.ledger.vendor_trust import find_accepted_authority
+from egressgate.ledger.roster import TreeHead, Witness
 from egressgate.limits import MAX_RANGE_CHUNK_COUNT
 from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
@@ -51,8 +49,6 @@ from egressgate.signedlog.records import StoreSetting, decode_record
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.restore_check import RestoreCheck
-from egressgate.signedlog.rollback_check import describe_recovery
-from egressgate.signedlog.roster_check import changes_only_witness_urls
 from egressgate.signedlog.roster_prover import prove_roster
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
@@ -112,10 +108,13 @@ class SignedLog(Generic[State]):
         self.check_stop = functools.partial(
             replica.key_check.check_stop, self.file_repairer.require_member_files
         )
+        self.key_check, self.connection_check = replica.key_check, replica.connection_check
+        self.has_roster_digests = replica.has_roster_digests
+        self.use_witness_urls = replica.outbound.use_witness_urls
         self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
-        self._append_lock = asyncio.Lock()
+        self.append_lock = asyncio.Lock()
         self._requested_recheck_count = 0
 
     async def run(
@@ -184,7 +183,7 @@ class SignedLog(Generic[State]):
             raise NotLeaderError(self.leader_id)
         return self._publisher
 
-    def _is_halted(self) -> bool:
+    def is_halted(self) -> bool:
         """Return whether this replica leads, and has evidence of a rollback."""
         publisher = self._publisher
         return publisher is not None and (publisher.rollback is not None or self._mirror.has_mismatch)
@@ -259,7 +258,7 @@ class SignedLog(Generic[State]):
         await self.confirm_leadership()
         heads, final_heads = self.store.heads, map_final_heads(self.store.state.chain)
         has_gap = any(heads[generation].size < head.size for generation, head in final_heads.items())
-        if has_gap or not is_covered or not self.is_checked or self._is_halted():
+        if has_gap or not is_covered or not self.is_checked or self.is_halted():
             raise UnavailableError("the log may lack entries that its witnesses or its mirror hold")
 
     async def confirm_leadership(self) -> None:
@@ -271,8 +270,8 @@ class SignedLog(Generic[State]):
         await self.excluder.prepare_shutdown()
         await self.transfer_leadership()
 
-    async def transfer_leadership(self) -> None:
-        await self._node.transfer_leadership()
+    async def transfer_leadership(self, member_id: int | None = None) -> None:
+        await self._node.transfer_leadership(member_id)
 
     async def wait_as_leader(
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
@@ -411,7 +410,7 @@ class SignedLog(Generic[State]):
             lambda: self.mirror_delay_reason is None, CALL_TIMEOUT_SECONDS
         ):
             raise UnavailableError(self.halt_reason or self.mirror_delay_reason or "")
-        async with self._append_lock:
+        async with self.append_lock:
             if not await self.wait_as_leader(lambda: self._may_admit(publisher), CALL_TIMEOUT_SECONDS):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
             time_seconds = await publisher.confirm_time()
@@ -444,124 +443,6 @@ class SignedLog(Generic[State]):
             checkpoint=checkpoint.note,
             roster_notes=store.state.roster_notes[: checkpoint.epoch + 1],
         )
-
-    async def change_roster(self, roster_note: str) -> Acknowledgement:
-        """Append the next link of the roster chain, unless it is logged already, and await its handover."""
-        await self.confirm_leadership()
-        roster = parse_statement(roster_note, Roster).body
-        # Such a roster may replace witnesses that hang, so it waits for no round that asks them.
-        is_repair = roster.last_witnessed or changes_only_witness_urls(self.store.state.chain.roster, roster)
-        with self.refiller.limit_witness_calls() if is_repair else contextlib.nullcontext():
-            return await self._log_roster(roster_note, roster)
-
-    async def _log_roster(self, roster_note: str, roster: Roster) -> Acknowledgement:
-        lacks_witnesses = not self.is_checked or self.delay_reason is not None
-        if roster.epoch == len(self.store.state.roster_notes) + 1 and lacks_witnesses:
-            await self._commit_lost_link(roster_note)
-        state = self.store.state
-        if roster_note not in state.roster_notes:
-            if roster.epoch != len(state.roster_notes):
-                raise ConflictError(
-                    f"the next roster has epoch {len(state.roster_notes)}, not {roster.epoch}"
-                    + f"; {describe_recovery(state.chain)} first" * (roster.epoch > len(state.roster_notes))
-                )
-            if roster.epoch >= MAX_FORMAT_2_LINK_COUNT and not self._replica.has_roster_digests():
-                raise RefusedError(
-                    f"a log of this format has at most {MAX_FORMAT_2_LINK_COUNT} rosters"
-                    + "; run `egressgate policy activate-format` first"
-                    * (not state.chain.enrolment.is_model_log)
-                )
-            if roster.last_witnessed is not None:
-                await self._commit_without_witnesses(roster_note, roster.last_witnessed)
-            else:
-                with refuse_invalid_entry():
-                    chain = verify_chain((*state.roster_notes, roster_note))
-                await self._commit_for_handover(chain)
-        elif roster.epoch < state.chain.roster.epoch or self.halt_reason is not None:
-            self.require_complete_log()  # The stored checkpoint of a restored log may lack later rosters.
-        index = self.store.find_roster_index(roster.epoch)
-        if index is None:
-            raise ConflictError(f"roster epoch {roster.epoch} belongs to an earlier log")
-        if not await self.wait_as_leader(
-            lambda: self.store.state.outgoing_epoch is None, CALL_TIMEOUT_SECONDS
-        ):
-            raise UnavailableError(self.delay_reason or "the handover is not witnessed yet")
-        return await self.acknowledge_leaf(index)
-
-    async def _commit_lost_link(self, next_note: str) -> None:
-        """Append the link that a recovery could not, if only `next_note` can restore the witness quorum."""
-        notes = self.refiller.archived_notes
-        if notes[:-1] != self.store.state.roster_notes:
-            return
-        with refuse_invalid_entry():
-            lost, roster = verify_chain((*notes, next_note)).rosters[-2:]
-        if roster.last_witnessed is not None or changes_only_witness_urls(lost, roster):
-            await self.refiller.inspect_mirror(verify_chain(notes))  # The lost link may name another shard.
-            async with self._append_lock:
-                if notes[-1] not in self.store.state.roster_notes:  # A duplicate may have had the lock.
-                    await self._commit_without_witnesses(notes[-1], lost.last_witnessed)
-
-    async def _commit_for_handover(self, chain: RosterChain) -> None:
-        """Append the last roster of `chain`, unless its own keys or URLs would prevent its handover."""
-        (current, roster), roster_note = chain.rosters[-2:], chain.notes[-1]
-        follower_id = None
-        if roster_note not in self.refiller.archived_notes:  # Even an override must follow an archived link.
-            await self._replica.key_check.require_roster_keys(current, roster)
-            follower_id = await self._replica.connection_check.require_witness_connections(chain)
-        if changes_only_witness_urls(current, roster):
-            # Without these URLs, neither the previous handover nor the rollback check may ever finish.
-            if self.store.state.outgoing_epoch is not None:
-                if follower_id is not None and not self._is_halted():  # It relays only to logged URLs.
-                    await self._node.transfer_leadership(follower_id)
-                with self._replica.outbound.use_witness_urls(chain):
-                    await self.request_round()
-            elif not self.is_checked:
-                await self._commit_without_witnesses(roster_note, None)
-                return
-        # Otherwise a shard that is gone, or has another URL or authority, would block its own replacement.
-        keeps_mirror = roster.mirror == current.mirror and (
-            find_accepted_authority(chain) == find_accepted_authority(self.store.state.chain)
-        )
-        async with self.open_draft(is_time_required=False, is_mirror_required=keeps_mirror) as draft:
-            if roster_note not in draft.state.roster_notes:  # A duplicate may have had the lock.
-                with refuse_invalid_entry():
-                    draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
-
-    async def _commit_without_witnesses(self, roster_note: str, last_witnessed: TreeHead | None) -> None:
-        """Append a roster that restores the witness quorum. Nothing is signed before the rollback check."""
-        if self.halt_reason is not None:
-            raise RefusedError(self.halt_reason)
-        # The mirror, which holds all that left, stands in for the witnesses.
-        chain = self.store.state.chain
-        try:
-            is_prefix = chain.enrolment.mirror is None or await self.get_mirror().inspect_mirror(chain)
-        except VerificationError as error:
-            if error.check != "roster-fork":  # A restored log can end with a roster that was abandoned.
-                raise
-            raise RefusedError(
-                f"the mirror has rosters that this log lacks; {describe_recovery(chain)} first"
-            ) from error
-        if not is_prefix:
-            raise RefusedError(
-                f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
-            )
-        await self.confirm_leadership()
-        expected = self.get_last_witnessed()
-        if (
-            last_witnessed
-            and last_witnessed.size < expected.size
-            and roster_note in self.refiller.archived_notes
-        ):
-            # The log has lost this override, and has grown since.
-            expected = TreeHead(
-                last_witnessed.size, self.store.build_checkpoint(last_witnessed.size).root.hex()
-            )
-        if last_witnessed not in (None, expected):
-            raise ConflictError("the override does not name the last witnessed checkpoint")
-        draft = Draft(self.store.state)
-        with refuse_invalid_entry():
-            draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
-        await self.commit_draft(draft)
 
     def count_witnessed_links(self) -> int:
         return self._replica.count_witnessed_links()

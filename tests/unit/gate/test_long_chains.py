@@ -12,7 +12,7 @@ from egressgate.errors import RefusedError
 from egressgate.ledger import chain
 from egressgate.ledger.commands import ActivateFormat
 from egressgate.owner.recovery import build_next_roster
-from egressgate.signedlog import log
+from egressgate.signedlog import roster_change
 from egressgate.transport.content_coding import inflate_body
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import derive_key
@@ -47,7 +47,7 @@ def test_chain_exceeds_the_limit_of_earlier_readers_in_format_3(monkeypatch: pyt
         await extend_chain(site)
         assert (await site.fetch_ledger()).chain.roster.epoch == 2
 
-    monkeypatch.setattr(log, "MAX_FORMAT_2_LINK_COUNT", 2)
+    monkeypatch.setattr(roster_change, "MAX_FORMAT_2_LINK_COUNT", 2)
     run_scenario()
 
 
