@@ -38,10 +38,9 @@ def add_signed_read_route(
             nonlocal grant
             message = decode_body(admitted.body, site_endpoint.request_type, is_json=is_json)
             grant = await grant_read(message, signer)
-            # The admission charges the site for the size of this body, which stands for the offered one.
-            body = bytes(read.offer.size_bytes if read.offer else 0)
+            admission.charge_chunks(site_endpoint, signer, read.offer.size_bytes if read.offer else 0)
             return Response(
-                200, body, {"content-type": JSON_CONTENT_TYPE if is_json else MSGPACK_CONTENT_TYPE}
+                200, b"", {"content-type": JSON_CONTENT_TYPE if is_json else MSGPACK_CONTENT_TYPE}
             )
 
         try:

@@ -13,7 +13,7 @@ from egressgate.api.payloads import ChunkIndex, Chunks
 from egressgate.authorization.read_calls import Grant, ReplyOffer, SignedRead, SignedReadDecision
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.ledger.payload_file import PayloadFile
-from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.limits import CHUNK_SIZE_BYTES, MAX_PULL_RANGE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
 from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.interfaces import Request, Response
@@ -38,17 +38,22 @@ class _RequestedRange(msgspec.Struct, frozen=True):
 
 
 class SignedReadHandler(Generic[Grant]):
-    """`read_chunks` returns verified chunks, or nothing. The state process then answers the request."""
+    """`read_chunks` returns verified chunks, or nothing. The state process then answers the request.
+
+    With `is_model`, a request names the same file whoever signs it, and may have a longer range.
+    """
 
     def __init__(
         self,
         environment: WorkerEnvironment,
         endpoint: Endpoint[SignedRead, SignedReadDecision[Grant]],
         read_chunks: Callable[[Grant, range, Request], Awaitable[bytes]],
-        max_range_length: int = MAX_RANGE_CHUNK_COUNT,
+        *,
+        is_model: bool = False,
     ) -> None:
         self.served_bytes = 0
-        self._max_range_length = max_range_length
+        self._is_model = is_model
+        self._max_range_length = MAX_PULL_RANGE_CHUNK_COUNT if is_model else MAX_RANGE_CHUNK_COUNT
         self._environment = environment
         self._endpoint = endpoint
         self._read_chunks = read_chunks
@@ -61,23 +66,27 @@ class SignedReadHandler(Generic[Grant]):
             fields = decode_body(inflate_body(request), _RequestedRange, is_json=has_json_body(request))
         except EgressGateError:
             return await self._environment.send_to_state(request)
-        selection = (request.headers.get(SIGNER_HEADER), replace(fields, start=0, end=0))
-        name = hashlib.sha256(repr(selection).encode()).digest()
-        response = await self._build_reply(name, range(fields.start, fields.end), request)
+        selection, chunks = replace(fields, start=0, end=0), range(fields.start, fields.end)
+        name = hashlib.sha256(repr((request.headers.get(SIGNER_HEADER), selection)).encode()).digest()
+        # A stranger can make the worker read only a short range, which costs about as much as a grant.
+        is_shared = self._is_model and len(chunks) <= MAX_RANGE_CHUNK_COUNT
+        shared_name = repr(selection).encode() if is_shared else name
+        response = await self._build_reply(name, shared_name, chunks, request)
         if response is None or response.status != 200:
             self._grants.pop(name, None)
         return response or await self._environment.send_to_state(request)
 
-    async def _build_reply(self, name: bytes, chunks: range, request: Request) -> Response | None:
-        # 1. The signer may read the file.
+    async def _build_reply(
+        self, name: bytes, shared_name: bytes, chunks: range, request: Request
+    ) -> Response | None:
+        # 1. The signer, or another one, may read the file.
         if (first_call := self._grant_calls.get(name)) is not None:
             await first_call.wait()
-        if (grant := self._grants.get(name)) is None:
+        if (grant := self._grants.get(name) or self._grants.get(shared_name)) is None:
             if (grant := (decision := await self._ask_for_grant(name, request)).grant) is None:
                 return decision.response
-            self._grants[name] = grant
-            if len(self._grants) > MAX_GRANT_COUNT:
-                del self._grants[next(iter(self._grants))]
+            self._store_grant(shared_name, grant)
+            self._store_grant(name, grant)
         # 2. Read the chunks.
         if not (0 < len(chunks) <= self._max_range_length and chunks.stop <= grant.file.chunk_count):
             return None
@@ -88,8 +97,14 @@ class SignedReadHandler(Generic[Grant]):
         offer = ReplyOffer(grant.file.sha256, hashlib.sha256(body).digest(), len(body))
         if (response := (await self._ask_state(request, offer)).response) is None or response.status != 200:
             return response
+        self._store_grant(name, grant)
         self.served_bytes += len(data)
         return replace(response, body=body)
+
+    def _store_grant(self, name: bytes, grant: Grant) -> None:
+        self._grants[name] = grant
+        if len(self._grants) > MAX_GRANT_COUNT:
+            del self._grants[next(iter(self._grants))]
 
     async def _ask_for_grant(self, name: bytes, request: Request) -> SignedReadDecision[Grant]:
         has_ended = self._grant_calls.setdefault(name, asyncio.Event())

@@ -6,7 +6,6 @@ from collections.abc import Mapping
 from egressgate.api.model_log import READ_MODEL_CHUNKS, ModelDescription
 from egressgate.authorization.read_calls import AUTHORIZE_PULL
 from egressgate.authorization.worker_reads import ChunkCache, SignedReadHandler
-from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.node.payload_store import DEFAULT_DIRECTORY_NAME
 from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.transport.interfaces import Request
@@ -22,9 +21,7 @@ class PullWorker(Router):
         super().__init__()
         self._directory = environment.open_directory(DEFAULT_DIRECTORY_NAME)
         self._cache = ChunkCache()
-        self._pulls = SignedReadHandler(
-            environment, AUTHORIZE_PULL, self._read_model, MAX_PULL_RANGE_CHUNK_COUNT
-        )
+        self._pulls = SignedReadHandler(environment, AUTHORIZE_PULL, self._read_model, is_model=True)
         self.add_signed_relay(READ_MODEL_CHUNKS, self._pulls.serve_read)
 
     async def run(self) -> None:

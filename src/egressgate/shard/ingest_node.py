@@ -22,7 +22,6 @@ from egressgate.api.vendor import OPERATOR_ROLES, READ_SITE_CHUNKS
 from egressgate.authorization.read_calls import AUTHORIZE_PULL
 from egressgate.authorization.worker_reads import ChunkCache, SignedReadHandler
 from egressgate.errors import AuthorizationError, EgressGateError, NotFoundError, UnavailableError
-from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.node.worker_environment import WorkerEnvironment
 from egressgate.shard.disk_store import DiskRangeStore
 from egressgate.shard.file_forwarding import ChunkForwarder
@@ -232,7 +231,7 @@ class IngestNodeWorker:
                 environment,
                 AUTHORIZE_PULL,
                 functools.partial(self._read_model, client),
-                MAX_PULL_RANGE_CHUNK_COUNT,
+                is_model=True,
             )
             router.add_signed_relay(READ_MODEL_CHUNKS, pulls.serve_read)
             self._counters.append(("ingest_served_bytes_total", lambda: pulls.served_bytes))

@@ -5,16 +5,23 @@ import random
 from unittest import mock
 
 import msgspec
+import pytest
 
 from egressgate.api.model_log import READ_MODEL_CHUNKS, ModelDescription
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, KnownCheckpointsBatch
 from egressgate.authorization.read_calls import AUTHORIZE_PULL, SignedRead, SignedReadDecision
 from egressgate.authorization.worker_reads import SignedReadHandler
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.modellog.mirrored_chains import MirroredChains
 from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.signed import SIGNER_HEADER
+from tests.simulation.runtime.loop import run_simulation
+from tests.support.site_log import SiteLogBuilder, derive_key
 
 MODEL = b"model"
 REQUEST_COUNT = 16
+LATENCY_SECONDS = 0.1
 
 
 def test_first_requests_share_one_grant_but_each_reply_is_authorised() -> None:
@@ -37,24 +44,88 @@ def test_first_requests_share_one_grant_but_each_reply_is_authorised() -> None:
     assert (offers.count(None), len(offers)) == (1, 1 + REQUEST_COUNT)
 
 
-def test_readers_share_only_a_shard_query_that_started_after_them() -> None:
-    chains, presented = MirroredChains(mock.Mock(random=random.Random(0))), mock.Mock()
-    started_count = finished_count = 0
+def test_short_range_of_a_model_needs_no_grant_of_its_own_but_a_stranger_gets_no_chunk() -> None:
+    calls, refusal = [], Response(403, b"refused", {})
 
-    async def follow_moves(_presented: object) -> None:
-        nonlocal started_count, finished_count
-        started_count += 1
-        await asyncio.sleep(0)
-        finished_count += 1
+    async def call_state(_endpoint: object, read: SignedRead, _send_heartbeat: object) -> object:
+        calls.append((signer := read.headers[SIGNER_HEADER], "offer" if read.offer else "grant"))
+        if signer == "stranger":
+            return SignedReadDecision(b"", refusal)
+        if read.offer is None:
+            return SignedReadDecision(b"", grant=ModelDescription(file=describe_payload(bytes(2**20))))
+        return SignedReadDecision(b"", Response(200, b"", {}))
 
-    async def check_chain() -> None:
-        earlier_count = started_count
-        await chains.check_chain(presented)
-        assert finished_count > earlier_count
+    async def read_chunks(signer: str, chunk_count: int) -> Response:
+        body = msgspec.msgpack.encode({"start": 0, "end": chunk_count})
+        return await handler.serve_read(
+            Request("POST", READ_MODEL_CHUNKS.path, body, {SIGNER_HEADER: signer})
+        )
 
-    async def check_concurrently() -> None:
-        await asyncio.gather(*(check_chain() for _ in range(REQUEST_COUNT)))
+    environment, read_model = mock.Mock(call_state=call_state), mock.AsyncMock(return_value=MODEL)
+    handler = SignedReadHandler(environment, AUTHORIZE_PULL, read_model, is_model=True)
+    for signer, chunk_count in (("first", 1), ("second", 1), ("second", 8)):
+        assert MODEL in asyncio.run(read_chunks(signer, chunk_count)).body
+    assert [asyncio.run(read_chunks("stranger", count)) for count in (1, 8)] == [refusal, refusal]
+    assert calls == [
+        ("first", "grant"),
+        ("first", "offer"),
+        ("second", "offer"),
+        ("second", "offer"),
+        ("stranger", "offer"),
+        ("stranger", "grant"),
+    ]
 
-    with mock.patch.object(chains, "_follow_moves", follow_moves):
-        asyncio.run(check_concurrently())
-    assert started_count == 2
+
+class Shard:
+    """Its one replica reads its rosters when a query arrives, and its reply takes `LATENCY_SECONDS`."""
+
+    def __init__(self, site_count: int) -> None:
+        self.logs = [SiteLogBuilder(site=f"site-{index}") for index in range(site_count)]
+        self.paths: list[str] = []
+        self.omits_batched_replies = False
+        self.mirrored = MirroredChains(mock.Mock(http=self, random=random.Random(0)))
+
+    async def send_request(self, _url: str, request: Request, _timeout_seconds: float) -> Response:
+        self.paths.append(request.path)
+        replies = {
+            log.ledger.chain.enrolment.origin: KnownCheckpoints(
+                roster_notes=log.ledger.chain.notes, checkpoints=[]
+            )
+            for log in self.logs
+        }
+        await asyncio.sleep(LATENCY_SECONDS)
+        message = msgspec.msgpack.decode(request.body)
+        if request.path == READ_KNOWN_CHECKPOINTS.path:
+            return Response(200, msgspec.msgpack.encode(replies[message["origin"]]), {})
+        batch = [
+            None if self.omits_batched_replies else replies[query["origin"]] for query in message["queries"]
+        ]
+        return Response(200, msgspec.msgpack.encode(KnownCheckpointsBatch(replies=batch)), {})
+
+
+@pytest.mark.parametrize("omits_batched_replies", [False, True])
+def test_concurrent_readers_share_a_query_and_each_gets_its_own_chain(omits_batched_replies: bool) -> None:
+    shard = Shard(site_count=3)
+    shard.omits_batched_replies = omits_batched_replies
+    chains = [log.ledger.chain for log in shard.logs] * 2
+
+    async def check_chains() -> list[RosterChain | None]:
+        return await asyncio.gather(*map(shard.mirrored.check_chain, chains))
+
+    assert [chain.notes for chain in run_simulation(check_chains())] == [chain.notes for chain in chains]
+    assert len(shard.paths) == 1 + omits_batched_replies * len(chains)
+
+
+def test_reader_after_a_revocation_does_not_share_a_query_from_before_it() -> None:
+    shard = Shard(site_count=1)
+    presented = (log := shard.logs[0]).ledger.chain
+
+    async def revoke_during_query() -> RosterChain | None:
+        earlier_check = asyncio.create_task(shard.mirrored.check_chain(presented))
+        await asyncio.sleep(LATENCY_SECONDS / 2)
+        log.append_roster(auditor_keys=(derive_key("successor").verifier.encode(),))
+        chain = await shard.mirrored.check_chain(presented)
+        await earlier_check
+        return chain
+
+    assert run_simulation(revoke_during_query()).notes == log.ledger.chain.notes != presented.notes
