@@ -10,7 +10,7 @@ MAX_FILE_CHUNK_COUNT = MAX_FILE_BYTES // CHUNK_SIZE_BYTES
 # Of one request. Two concurrent requests take 8.4 s at 1 Mbit/s, within a proxy's timeout of 15 s.
 MAX_RANGE_CHUNK_COUNT = 4
 # Of one request for a model. Each costs the model log an authorisation, whatever its length.
-MAX_PULL_RANGE_CHUNK_COUNT = 16
+MAX_PULL_RANGE_CHUNK_COUNT = 32
 # The body of a request with chunks. It is nginx's default limit.
 MAX_CHUNK_REQUEST_BYTES = 2**20
 # Of one request from a gate to its shard, which the gate sizes by the path. Its body also has a roster chain.

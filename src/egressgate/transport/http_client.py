@@ -24,6 +24,7 @@ from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Request, RequestMonitor, Response, StaleConnectionError
 from egressgate.transport.resolver import PinnedResolver, SocketAddress
 from egressgate.transport.rpc import is_chunk_path
+from egressgate.transport.sockets import read_transfer_state
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import ReloadableContext, create_client_context, create_outbound_context
 
@@ -131,6 +132,12 @@ class PooledHttpClient:
         """Prepare a connection for each concurrent request that will follow, which reports any failure."""
         with suppress(InputError):
             self._get_pool(base_url).prepare_connections(request_count)
+
+    def read_round_trip_seconds(self, base_urls: Sequence[str]) -> float:
+        """Return the kernel's least round trip of the open connections, which may end at a proxy, or 0."""
+        pools = (self._pools[url] for url in base_urls if url in self._pools)
+        states = (read_transfer_state(each.detector.socket) for pool in pools for each in pool.connections)
+        return min(filter(None, (state.min_round_trip_seconds for state in states)), default=0.0)
 
     async def check_connection(self, base_url: str, timeout_seconds: float) -> None:
         """Open a connection and close it, or raise `UnavailableError`."""

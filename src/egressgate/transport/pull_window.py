@@ -1,77 +1,90 @@
-"""Decides the size and the number of a model pull's requests. Pure: the caller measures."""
+"""Decides the size and the number of a model pull's requests. Pure: the caller measures.
 
-from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT
+Each request costs the model log an authorisation, so requests are as long as the link allows. A connection
+needs several round trips to reach its rate, so a distant site starts on more. See journal/fleet-pull.md.
+"""
+
+import math
+
+from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.transport.transfer_window import (
     FAST_REQUEST_COUNT,
+    INITIAL_REQUEST_COUNT,
     MAX_SPACING_SECONDS,
     MAX_WINDOW_FRACTION,
     WINDOW_SECONDS,
     TransferWindow,
 )
 
-# A pull starts with a chunk on each connection. Later requests on them fill 130 Mbit/s at 250 ms.
 MAX_PULL_CONNECTION_COUNT = 16
-PULL_CHUNKS_PER_CONNECTION = 24
-# A pull's reply that takes longer has waited for a link or a server, so fewer connections suffice.
-MAX_UNQUEUED_LATENCY_SECONDS = WINDOW_SECONDS / 3
+CONNECTIONS_PER_ROUND_TRIP_SECOND = 64  # TCP's share of a full link is inverse to the round trip.
+PULL_CHUNKS_PER_CONNECTION = 16  # Fewer do not repay its handshake.
+EFFICIENT_RANGE_LENGTH = 8  # A full link gets fewer requests before it gets shorter ones.
+MAX_GROWTH_FACTOR = 4  # Of a request's length over that of the last reply.
+QUEUED_LATENCY_FRACTION = 0.4  # Of `WINDOW_SECONDS`. A reply that takes longer has met the link's rate.
+FIRST_REPLY_ROUND_TRIP_COUNT = 4  # TCP's slow start needs these for one chunk.
+SAMPLE_WEIGHT = 0.4  # One connection may get far more or less than its share.
+
+
+def count_pull_connections(round_trip_seconds: float) -> int:
+    """Return the number with which a large model's download starts."""
+    count = math.ceil(round_trip_seconds * CONNECTIONS_PER_ROUND_TRIP_SECOND)
+    return min(max(FAST_REQUEST_COUNT, count), MAX_PULL_CONNECTION_COUNT)
 
 
 class PullWindow(TransferWindow):
-    """The window of a site's download of `chunk_count` chunks. See journal/fleet-pull.md.
+    """The window of a download of `chunk_count` chunks. `round_trip_seconds` is 0 if a proxy hides it."""
 
-    A connection needs several round trips to reach its rate, so those of a large file all start at once. Each
-    slow reply ends one, and each fast one adds one. While replies queue, the same chunks are in flight in
-    fewer requests, which cost the vendor less. With few left, or after a failure, it is an ordinary window
-    until that has measured a fast link.
-    """
+    def __init__(self, chunk_count: int, round_trip_seconds: float = 0.0) -> None:
+        super().__init__(int(MAX_WINDOW_FRACTION * chunk_count), MAX_PULL_RANGE_CHUNK_COUNT)
+        self._chunk_count = chunk_count
+        self._round_trip_seconds = round_trip_seconds
+        max_count = max(INITIAL_REQUEST_COUNT, chunk_count // PULL_CHUNKS_PER_CONNECTION)
+        self.request_count = min(count_pull_connections(round_trip_seconds), max_count)
+        self._usual_request_count = self._first_request_count = self.request_count
 
-    def __init__(self, chunk_count: int) -> None:
-        super().__init__(int(MAX_WINDOW_FRACTION * chunk_count))
-        self._max_request_count = min(chunk_count // PULL_CHUNKS_PER_CONNECTION, MAX_PULL_CONNECTION_COUNT)
-        self._is_ordinary = self._max_request_count <= FAST_REQUEST_COUNT
-        if not self._is_ordinary:
-            self.request_count = self._max_request_count
-        self._fast_reply_count = 0
-
-    def record_failure(self, range_length: int) -> None:
-        super().record_failure(range_length)
-        self._is_ordinary = True
+    def _discard_measurements(self) -> None:
+        super()._discard_measurements()
+        self._full_length = 1  # A power of two.
+        self._chunk_seconds = 0.0  # The link's time for one chunk, smoothed.
 
     def record_reply(
         self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
     ) -> None:
-        if self._is_ordinary:
-            super().record_reply(range_length, accepted_count, latency_seconds, unsent_count)
-            request_count = int(self.chunks_per_second * WINDOW_SECONDS / 2 / MAX_RANGE_CHUNK_COUNT)
-            request_count = min(request_count, self._max_request_count)
-            if request_count > FAST_REQUEST_COUNT and range_length == MAX_RANGE_CHUNK_COUNT:
-                self.request_count, self.range_length, self._is_ordinary = request_count, range_length, False
-            return
-        if latency_seconds > WINDOW_SECONDS:
-            self._shrink_window(range_length)
-        elif self.range_length < MAX_RANGE_CHUNK_COUNT and latency_seconds <= 2 / 3 * WINDOW_SECONDS:
-            self._fast_reply_count += 1  # The first ones, on connections that were open, prove little.
-            self.range_length = min(1 + self._fast_reply_count // 2, MAX_RANGE_CHUNK_COUNT)
-        elif range_length == self.range_length >= MAX_RANGE_CHUNK_COUNT:
-            self._grow_window(latency_seconds)
-        # Requests that share a link would all end together, and leave it idle for a round trip.
-        seconds_per_request = min(latency_seconds / self.request_count, 2 * MAX_SPACING_SECONDS)
-        self.spacing_seconds = seconds_per_request / 2 if range_length >= MAX_RANGE_CHUNK_COUNT else 0.0
+        round_trip_count = 1
+        if self._first_request_count and range_length == 1:
+            self._first_request_count -= 1
+            round_trip_count = FIRST_REPLY_ROUND_TRIP_COUNT
+        busy_seconds = max(latency_seconds - round_trip_count * self._round_trip_seconds, latency_seconds / 4)
+        is_queued = busy_seconds > QUEUED_LATENCY_FRACTION * WINDOW_SECONDS
+        # A short range that ends an unaligned one, or an earlier window, shows only the round trip.
+        if is_queued or 2 * range_length >= self._full_length:
+            self._resize_window(range_length, busy_seconds, is_queued=is_queued)
+        # The last requests are shorter, so that all connections end together.
+        last_length = max(EFFICIENT_RANGE_LENGTH // 2, 2 * unsent_count // self.request_count)
+        length = _round_to_power_of_two(min(self._full_length, last_length))
+        # With aligned ranges, a fleet's requests hit the same ranges in an ingest node's cache.
+        self.range_length = length - (self._chunk_count - unsent_count) % length
+        # Requests that share a full link would all end together, and leave it idle for a round trip.
+        spacing_seconds = min(busy_seconds, 3 * self._round_trip_seconds) / self.request_count
+        self.spacing_seconds = min(spacing_seconds, MAX_SPACING_SECONDS) if is_queued else 0.0
 
-    def _shrink_window(self, range_length: int) -> None:
-        if max(range_length, self.range_length) <= MAX_RANGE_CHUNK_COUNT:
+    def _resize_window(self, range_length: int, busy_seconds: float, *, is_queued: bool) -> None:
+        # Requests that finish together have had equal shares of the link.
+        sample_seconds = busy_seconds / (range_length * self.request_count)
+        weight = SAMPLE_WEIGHT if self._chunk_seconds else 1.0
+        self._chunk_seconds += weight * (sample_seconds - self._chunk_seconds)
+        chunk_count = int(WINDOW_SECONDS / max(self._chunk_seconds, WINDOW_SECONDS / self._max_chunk_count))
+        max_count = max(self._usual_request_count, chunk_count // self._max_range_length)
+        request_count = min(max(INITIAL_REQUEST_COUNT, chunk_count // EFFICIENT_RANGE_LENGTH), max_count)
+        if request_count > self.request_count and range_length >= EFFICIENT_RANGE_LENGTH:
+            self.request_count += 1
+        elif request_count < self.request_count and is_queued:
             self.request_count -= 1
-            self._is_ordinary = self.request_count <= FAST_REQUEST_COUNT
-        elif range_length == self.range_length:  # A reply of another length is from an earlier window.
-            self.range_length //= 2
+        max_length = min(max(self._full_length, MAX_GROWTH_FACTOR * range_length), self._max_range_length)
+        self._full_length = _round_to_power_of_two(min(chunk_count // self.request_count, max_length))
 
-    def _grow_window(self, latency_seconds: float) -> None:
-        if (
-            latency_seconds > MAX_UNQUEUED_LATENCY_SECONDS
-            and self.request_count >= 2 * FAST_REQUEST_COUNT
-            and self.range_length < MAX_PULL_RANGE_CHUNK_COUNT
-        ):
-            self.request_count, self.range_length = self.request_count // 2, 2 * self.range_length
-        elif latency_seconds <= WINDOW_SECONDS / 2:
-            max_count = min(self._max_request_count, self._max_chunk_count // self.range_length)
-            self.request_count = min(self.request_count + 1, max_count)
+
+def _round_to_power_of_two(count: int) -> int:
+    """Round down, but not below 1."""
+    return 1 << max(count, 1).bit_length() - 1

@@ -16,7 +16,7 @@ from egressgate.api.model_log import (
 from egressgate.api.payloads import Chunks
 from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.peers import Peers
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.transport.group_client import GroupClient
@@ -36,7 +36,7 @@ def download_model(before_reply: Callable[[range], Awaitable[None]]) -> bytes:
         return Chunks(data=MODEL[FILE.locate_chunks(chunks)])
 
     reader = mock.Mock(_urls=["model-log"], _call_signed=read_chunks, _select_replica=lambda: 0)
-    reader._probe_replica = mock.AsyncMock()
+    reader._probe_replica, reader._read_round_trip_seconds = mock.AsyncMock(), lambda: 0.0
     manifest = mock.Mock(version=1, model_sha256=FILE.sha256)
     return run_simulation(ModelReader.read_model(reader, manifest, ModelAdvice(file=FILE), TIMEOUT_SECONDS))
 
@@ -94,3 +94,15 @@ def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None
     with mock.patch.multiple(reader, _get_signed_client=lambda: client, _call_signed=client.call):
         assert run_simulation(pull_model()) == MODEL
     assert chunk_urls[0] != urls[0] and set(chunk_urls[len(chunk_urls) // 2 :]) == {urls[0]}
+
+
+def test_pull_outlasts_an_overload_of_several_request_timeouts() -> None:
+    first_times = []
+
+    async def time_out_at_first(_chunks: range) -> None:
+        first_times.append(now := asyncio.get_running_loop().time())
+        if now < first_times[0] + 3 * TIMEOUT_SECONDS:
+            await asyncio.sleep(TIMEOUT_SECONDS - LATENCY_SECONDS)
+            raise UnavailableError("no reply")
+
+    assert download_model(time_out_at_first) == MODEL

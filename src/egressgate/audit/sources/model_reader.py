@@ -31,16 +31,20 @@ from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.chunk_transfer import download_chunks, require_chunk_count
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.progress import ProgressCounter
-from egressgate.transport.pull_window import PullWindow
+from egressgate.transport.pull_window import PullWindow, count_pull_connections
 from egressgate.transport.rpc import Endpoint, Reply
 from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import (
     MAX_COSIGNATURE_AGE_SECONDS,
     PULL_PROBE_INTERVAL_SECONDS,
-    RANGE_TIMEOUT_FRACTION,
     draw_backoff_seconds,
 )
+from egressgate.transport.transfer_window import FAST_REQUEST_COUNT
+
+# A download ends after this many request timeouts without a chunk. By default that outlasts a fleet's burst.
+_STALL_TIMEOUT_COUNT = 6
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
@@ -153,7 +157,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
     async def read_model(
         self, manifest: Manifest, advice: model_log.ModelAdvice, timeout_seconds: float
     ) -> bytes:
-        """Return the model that the verified `manifest` names. `timeout_seconds` restarts with each chunk."""
+        """Return the model that the verified `manifest` names. `timeout_seconds` is that of a request."""
         notes, version, file = _require_chain(self._site.chain).notes, manifest.version, advice.file
         verify_model_digest(manifest, file.sha256)
         replica_index = self._select_replica()
@@ -170,8 +174,8 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             )
             self._get_signed_client().leader_id = replica_index  # The winner of a hedge has replaced it.
             reply = self._call_signed(model_log.READ_MODEL_CHUNKS, request, timeout_seconds)
-            # One slow connection must not use up the transfer's timeout. The retry has single chunks.
-            range_seconds = RANGE_TIMEOUT_FRACTION * timeout_seconds if len(chunks) > 1 else None
+            # Arriving bytes extend a call's timeout, so one slow connection could hold a long range.
+            range_seconds = timeout_seconds if len(chunks) > 1 else None
             try:
                 async with asyncio.timeout(range_seconds):
                     data = require_chunk_count(chunks, (await await_reply(reply)).data)
@@ -184,8 +188,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             progress.add_bytes(content.write(data))
 
         probes = asyncio.create_task(self._probe_replica(self._urls[replica_index], timeout_seconds))
+        window = PullWindow(file.chunk_count, self._read_round_trip_seconds())
         try:
-            await download_chunks(file, copy_range, timeout_seconds, window=PullWindow(file.chunk_count))
+            await download_chunks(file, copy_range, _STALL_TIMEOUT_COUNT * timeout_seconds, window=window)
         finally:
             probes.cancel()
         file.verify_digest(compute_digest(model := content.getvalue()))
@@ -205,6 +210,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                     await client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds)
                     interval_seconds *= 4  # Its disk may hang, which no probe shows.
 
+    def _read_round_trip_seconds(self) -> float:
+        http = self._peers.outbound_http
+        return http.read_round_trip_seconds(self._urls) if isinstance(http, PooledHttpClient) else 0.0
+
     def _select_replica(self) -> int:
         """Every replica serves chunks, and one cannot fill the vendor's link when a fleet pulls at once."""
         return (_require_chain(self._site.chain).enrolment.slot or 0) % len(self._urls)
@@ -212,7 +221,14 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
     async def _describe_model(self, version: int, timeout_seconds: float) -> model_log.ModelAdvice:
         """A replica of release 0.6.0 has only the first endpoint, which describes only a stable version."""
         request = model_log.ModelRequest(roster_notes=_require_chain(self._site.chain).notes, version=version)
-        self._get_signed_client().leader_id = self._select_replica()
+        replica_index = self._get_signed_client().leader_id = self._select_replica()
+        # A distant site's handshakes take as long as the description of a large model.
+        connection_count, http = (
+            count_pull_connections(self._read_round_trip_seconds()),
+            self._peers.outbound_http,
+        )
+        if connection_count > FAST_REQUEST_COUNT and isinstance(http, PooledHttpClient):
+            http.open_connection(self._urls[replica_index], connection_count)
         with suppress(UpgradeNeededError):
             description = await self._call_signed(model_log.DESCRIBE_MODEL, request, timeout_seconds)
             return model_log.ModelAdvice(file=description.file)
