@@ -31,7 +31,6 @@ from egressgate.transport.config import load_config, write_config
 from egressgate.transport.interfaces import PeerIdentity
 
 DEFAULT_SUMMED_TABLES = ("gradients",)
-_UNIT_HASH_KEY_FILE_NAME = "unit-hash.key"
 
 
 class AccumulatorSetup(msgspec.Struct, frozen=True, kw_only=True):
@@ -117,8 +116,8 @@ def _issue_certificates(site: Organisation, node: NodeLayout) -> None:
 
 def _copy_unit_hash_key(site: Organisation, node: NodeLayout) -> Path:
     """The owner keeps a copy, with which it can tell whether a unit is in a summed part."""
-    owner_file = site.directory / "owner" / _UNIT_HASH_KEY_FILE_NAME
-    node_file = site.get_key_directory(node) / _UNIT_HASH_KEY_FILE_NAME
+    owner_file = site.directory / site_files.UNIT_HASH_KEY_FILE
+    node_file = site.get_key_directory(node) / owner_file.name
     key = read_optional_file(node_file) or read_optional_file(owner_file)
     key = key or f"{secrets.token_hex(UNIT_HASH_KEY_SIZE_BYTES)}\n".encode()
     for path in (owner_file, node_file):

@@ -41,6 +41,7 @@ RecordKind = Literal[
     "gate-findings",
     "journal-sends",
     "observations",
+    "replay",
 ]
 Record = TypeVar("Record", bound=msgspec.Struct)
 
@@ -259,9 +260,13 @@ class AuditStore:
         statement = "SELECT generation, number, data FROM records WHERE kind = ? ORDER BY generation, number"
         return list(self._query_rows(statement, kind))
 
-    def add_records(self, kind: RecordKind, records: list[tuple[int, int, bytes]]) -> None:
-        """Durably add each record whose generation and number are new."""
+    def add_records(
+        self, kind: RecordKind, records: list[tuple[int, int, bytes]], *, replaces_earlier: bool = False
+    ) -> None:
+        """Durably add each record whose generation and number are new, or with `replaces_earlier`, all."""
         with self._open_transaction("IMMEDIATE"):
+            if replaces_earlier:
+                self._connection.executemany(_DELETE_RECORD, [(kind, *record[:2]) for record in records])
             self._connection.executemany(_ADD_RECORD, [(kind, *record) for record in records])
 
     def replace_record(self, kind: RecordKind, generation: int, number: int, data: bytes) -> None:

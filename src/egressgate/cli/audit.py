@@ -12,6 +12,7 @@ from egressgate.audit.events import STANDARD_OUTPUT
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
 from egressgate.cli import audit_options as options
+from egressgate.cli import audit_replay
 from egressgate.cli.audit_text import format_release, format_verdict
 from egressgate.cli.audit_timeout import (
     AuditTimeoutOption,
@@ -42,7 +43,7 @@ _CONFIG = "--config DIR/sites/site-0000/auditor.toml"
     help="Verify what left the site, when, under what budget, and which model versions used it.\n\n"
     "Filters select the releases that are listed. The whole log is always verified and exported.",
     invoke_without_command=True,
-    subcommand_metavar="[show INDEX]",
+    subcommand_metavar="[show INDEX | replay DIRECTORY]",
     epilog=format_example(f"egressgate audit --html report.html --export bundle.jsonl {_CONFIG}"),
 )
 @expand_option_groups
@@ -84,7 +85,8 @@ def audit_site(
 ) -> None:
     if context.invoked_subcommand is not None:
         shared = {"config": config, "is_json": is_json, "timeout_seconds": timeout_seconds}
-        context.default_map = {"show": {name: value for name, value in shared.items() if value}}
+        defaults = {name: value for name, value in shared.items() if value}
+        context.default_map = {context.invoked_subcommand: defaults}
         return
     if config is None:
         raise InputError("--config or EGRESSGATE_CONFIG must name the auditor's configuration file")
@@ -212,3 +214,6 @@ def show_release(
         text += "\n\n" + format_release(detail, has_all_values)
     print_result(result, text, is_json)
     raise typer.Exit(report.exit_code)
+
+
+app.add_typer(audit_replay.app)

@@ -1,7 +1,7 @@
 """Audit reports as terminal text."""
 
 from egressgate.audit.checks.periods import PeriodRow
-from egressgate.audit.reports import formatting
+from egressgate.audit.reports import formatting, replay_rows
 from egressgate.audit.reports.erasure_rows import describe_erasure, describe_statement
 from egressgate.audit.reports.formatting import format_count, format_size, format_time
 from egressgate.audit.reports.release_detail import ReleaseDetail
@@ -63,6 +63,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         *_list_budget_answers(report),
         ("Models", _describe_models(report, releases, is_complete)),
         *_list_erasure_answers(report, has_all_rows),
+        *_list_replay_answers(report, releases, has_all_rows),
         *_list_policy_answers(report, has_all_rows),
     ]
     sections = [format_verdict(report), _format_fields(answers)]
@@ -159,6 +160,11 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
         ("Delivery", delivery + (f" at {format_time(row.delivered_at)} UTC" if row.delivered_at else "")),
         ("At vendor", row.vendor_copy or formatting.describe_copy(row) or "unknown"),
         ("Model", usage),
+        *(
+            [("Replay", f"{row.replay_status} at {format_time(row.replayed_at)} UTC")]
+            if row.replayed_at
+            else []
+        ),
         ("Entry", detail.entry),
     ]
     receipt = f"\nReceipt:\n{detail.receipt}" if detail.receipt else ""
@@ -243,6 +249,18 @@ def _list_erasure_answers(report: AuditReport, has_all_rows: bool) -> list[tuple
         lines.append(f"--all lists {len(report.erasures) - len(rows):,} more.")
     lines += map(describe_statement, report.erasure_statements)
     return [("" if number else "Erasure", line) for number, line in enumerate(lines)]
+
+
+def _list_replay_answers(
+    report: AuditReport, releases: list[ReleaseRow], has_all_rows: bool
+) -> list[tuple[str, str]]:
+    if not (lines := replay_rows.describe_key_changes(report)):
+        return []
+    lines = [replay_rows.describe_replay_counts(releases), *(lines if has_all_rows else lines[-1:])]
+    if has_all_rows:
+        days = replay_rows.list_replayed_days(report, releases)
+        lines += (f"window {day.window}, index {day.indexes}: {day.status}" for day in reversed(days))
+    return [("" if number else "Replay", line) for number, line in enumerate(lines)]
 
 
 def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[str, str]]:

@@ -14,7 +14,7 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.site_proposals import fetch_pending_proposals, require_shard_format
 from egressgate.admin.summed_changes import describe_restarted_tables
 from egressgate.api.log import Acknowledgement
-from egressgate.cli import policy_erasure, policy_keys, policy_releases
+from egressgate.cli import policy_erasure, policy_keys, policy_releases, policy_replay
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
     ConfigOption,
@@ -266,6 +266,7 @@ def approve_plan(
 
 app.add_typer(policy_releases.app)
 app.add_typer(policy_erasure.app)
+app.add_typer(policy_replay.app)
 app.add_typer(policy_keys.app)
 
 

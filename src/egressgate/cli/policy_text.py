@@ -130,6 +130,8 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
         rows["Erased"] = ", ".join(
             f"{each.first_window or 'up'} to {each.last_window}" for each in policy.erasures
         )
+    if policy.replay_key is not None:
+        rows["Replay"] = f"enabled with the key {policy.replay_key}"
     if policy.next_budget is not None:
         rows["Next budget"] = format_budget(policy.next_budget)
     if policy.next_plan_sha256 is not None:

@@ -60,6 +60,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     next_plan: Plan | None = None
     exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
     retention_days: int | None = None  # At the vendor.
+    replay_key: str | None = None
     erasures: tuple[Erase, ...] = ()  # Overlapping and adjacent ones are combined.
     ledger: SiteLedger = msgspec.field(default_factory=SiteLedger)  # The source of the fields above.
     time_seconds: int = 0  # The gate's time, from `Owner.get_policy`.
@@ -169,6 +170,7 @@ def summarize_policy(reply: PolicyReply) -> Policy:
             is_forfeited=period.is_forfeited,
         ),
         log_format=ledger.log_format,
+        replay_key=ledger.replay_key,
         retention_days=ledger.erasure_policy.retention_days,
         erasures=ledger.erasure_policy.ranges,
         stop_id=None if ledger.is_closed else ledger.stop_id,

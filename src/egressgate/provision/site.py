@@ -37,6 +37,7 @@ TRUST_FILE_NAME = "trust.toml"
 OWNER_CONFIG_FILE_NAME = "owner.toml"
 RELEASER_CONFIG_FILE_NAME = "releaser.toml"
 TRAINER_CONFIG_FILE_NAME = "trainer.toml"
+UNIT_HASH_KEY_FILE = Path("owner/unit-hash.key")
 AUDITOR_KEY_PATH = "auditor/auditor.key"
 
 

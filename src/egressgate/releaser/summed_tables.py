@@ -58,7 +58,7 @@ def read_summed_table(
     diagnostics = dict.fromkeys(payloads, QueryDiagnostics(0, {}, 0, 0))
     unit_count, unmatched_tables = 0, []
     for part in _check_part_names(parts, table):
-        index = _read_part_index(part, table, files, options)
+        index = read_part_index(part, table, files, options)
         unit_count, has_same_units = index.unit_count, _has_same_units(index.unit_rules, options)
         if options.unit_pattern not in (None, index.unit_rules.unit_pattern):
             unmatched_tables.append(table)
@@ -132,7 +132,7 @@ def _check_part_names(parts: list[OutcomeFile], table: str) -> list[OutcomeFile]
     return parts
 
 
-def _read_part_index(part: OutcomeFile, table: str, files: FileListing, options: ReadOptions) -> SummedIndex:
+def read_part_index(part: OutcomeFile, table: str, files: FileListing, options: ReadOptions) -> SummedIndex:
     with attribute_errors(part):
         if options.summed_tables is None or files.window is None:
             raise InputError("a summed part can be read only for a stated window")

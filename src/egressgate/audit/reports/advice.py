@@ -39,6 +39,10 @@ _ADVICE = {
     "unjustified-send": Advice(
         "A gate replica sent a request that the log does not justify.", _INCIDENT_ACTION
     ),
+    "replay-different": Advice(
+        "A replay found a release whose bytes are not the totals of the day's files plus noise.",
+        f"Run `egressgate audit replay` for its window, which gives the reason. {_INCIDENT_ACTION}",
+    ),
     "usage": Advice(
         "The vendor's record of what a model used contradicts this site's log.",
         f"{_VENDOR_ACTION} If the gate was ever restored, first run `egressgate gate recover`.",

@@ -18,6 +18,8 @@ _LAST_COLUMNS = (
     "is_payload_verified",
     "is_send_recorded",
     "is_erasure_due",
+    "replay_status",
+    "replayed_at",
 )
 _COLUMNS = (*(name for name in ReleaseRow.__struct_fields__ if name not in _LAST_COLUMNS), *_LAST_COLUMNS)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from egressgate.audit.reports import formatting
+from egressgate.audit.reports import formatting, replay_rows
 from egressgate.audit.reports.advice import group_violations, group_warnings
 from egressgate.audit.reports.budget_chart import build_budget_chart
 from egressgate.audit.reports.erasure_rows import describe_erasure, describe_statement
@@ -49,6 +49,9 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         is_complete=selection.is_complete(report),
         releases=releases,
         table=build_release_table(report, releases, payloads),
+        replay_key_changes=replay_rows.describe_key_changes(report),
+        replay_counts=replay_rows.describe_replay_counts(releases),
+        replayed_days=replay_rows.list_replayed_days(report, releases),
         status_filters=STATUS_FILTERS,
         max_value_count=MAX_VALUE_COUNT,
         delivered=[row for row in releases if row.delivery == "delivered"],

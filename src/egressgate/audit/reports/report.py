@@ -27,6 +27,12 @@ VendorCopy = Literal["stored", "erased", "lost"]
 # "not-merged", "withdrawn" and "unmergeable" hold as of `AuditReport.model_witnessed_at`. The next version
 # may merge only the first. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unmergeable", "unknown"]
+ReplayStatus = Literal["identical", "different", "other-input", "no-record"]
+
+
+class ReplayResult(msgspec.Struct, frozen=True, array_like=True):
+    status: ReplayStatus
+    replayed_at: datetime.datetime
 
 
 class ReleaseRow(msgspec.Struct, gc=False):
@@ -52,6 +58,9 @@ class ReleaseRow(msgspec.Struct, gc=False):
     # no audit has read every journal since.
     is_send_recorded: bool | None = False
     is_erasure_due: bool = False  # By a command, the end of its retention, or the site's removal.
+    # Of this auditor's `audit replay`. Both are None without one, and in a bundle.
+    replay_status: ReplayStatus | None = None
+    replayed_at: datetime.datetime | None = None
 
     def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
         """A version read the release at `read_at`, so a later time is that of a repeated delivery."""

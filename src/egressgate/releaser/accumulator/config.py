@@ -1,15 +1,25 @@
 """The contents of `accumulator/node.toml` and `trainer.toml`."""
 
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from egressgate.errors import InputError
 from egressgate.releaser.options import ReadOptions, UnitMatching, UnitType
 from egressgate.releaser.stores.locations import Location, has_url_component
+from egressgate.storage.files import read_bounded_text
 from egressgate.transport.config import Config, TlsConfig, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
 ACCUMULATOR_ROLE, TRAINER_ROLE = "accumulator", "trainer"  # Of their certificates.
 UNIT_HASH_KEY_SIZE_BYTES = 32
+
+
+def load_unit_hash_key(path: Path) -> bytes:
+    with suppress(ValueError):
+        if len(key := bytes.fromhex(read_bounded_text(path, "unit hash key"))) == UNIT_HASH_KEY_SIZE_BYTES:
+            return key
+    raise InputError(f"{path} does not contain a key of {2 * UNIT_HASH_KEY_SIZE_BYTES} hexadecimal digits")
 
 
 class AccumulatorConfig(SiteClientConfig, frozen=True, kw_only=True):

@@ -5,7 +5,7 @@ import logging
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from pathlib import Path
 
 import uvloop
@@ -14,10 +14,9 @@ from egressgate.errors import InputError
 from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.logs import configure_logging, get_log_stream, log_version
 from egressgate.node.monitoring import create_monitoring_router
-from egressgate.releaser.accumulator.config import UNIT_HASH_KEY_SIZE_BYTES, AccumulatorConfig
+from egressgate.releaser.accumulator.config import AccumulatorConfig, load_unit_hash_key
 from egressgate.releaser.accumulator.plan_source import PlanSource
 from egressgate.releaser.accumulator.timing import CHECKPOINT_INTERVAL_SECONDS
-from egressgate.storage.files import read_bounded_text
 from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
@@ -36,13 +35,6 @@ def serve_accumulator(config_path: Path, _: Callable[[], float] | None = None) -
         uvloop.run(_serve_trainers(config))
     finally:
         get_log_stream().wait_until_written()  # A forked node exits without `atexit`.
-
-
-def load_unit_hash_key(path: Path) -> bytes:
-    with suppress(ValueError):
-        if len(key := bytes.fromhex(read_bounded_text(path, "unit hash key"))) == UNIT_HASH_KEY_SIZE_BYTES:
-            return key
-    raise InputError(f"{path} does not contain a key of {2 * UNIT_HASH_KEY_SIZE_BYTES} hexadecimal digits")
 
 
 async def _serve_trainers(config: AccumulatorConfig) -> None:
