@@ -11,7 +11,7 @@ import pytest
 from egressgate.replay import replay_releases
 from tests.faults.scenario import Scenario
 from tests.faults.test_random_faults import FAULT_COUNT, FaultSchedule
-from tests.history.events import Exchange, decode_body, inflate_body
+from tests.history.events import inflate_body
 from tests.support.cluster import SITE
 from tests.support.replay import enable_replay, fetch_seeds, list_encodings
 

@@ -20,7 +20,7 @@ def test_model_learns_from_the_releases_and_no_process_remains(tmp_path):
     assert accuracy[-1] > max(0.85, exact_accuracy[-1] - 0.02)
     assert accuracy != exact_accuracy
     assert result.json["candidates"] == {"2": "stable", "8": "rejected"}
-    for step in ("killed the leader", "the same bytes", "was refused"):
+    for step in ("killed the leader", "the same bytes", "was refused", "replayed the"):
         assert step in result.stderr
     for figure in ("32 values", "200 to 600 contracts", "sigma of 3.8 clip norms", "would have 41.4"):
         assert figure in result.stderr

@@ -15,12 +15,12 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, NotFoundError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, ReleaseClient, compute_totals, release_outcomes, seal_outcomes
 from egressgate.replay import replay_releases
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.object_store import ENVIRONMENT, StoreResponse, serve_object_store
+from tests.support.object_store import ENVIRONMENT, serve_object_store
 from tests.support.releaser import run_releaser
 from tests.support.replay import enable_replay
 
@@ -59,7 +59,9 @@ class ReplaySite:
         return path
 
     def release_day(self, outcomes, window, config_file=None, **options):
-        report = release_outcomes(config_file or self.cluster.get_config("releaser"), outcomes, window, **options)
+        report = release_outcomes(
+            config_file or self.cluster.get_config("releaser"), outcomes, window, **options
+        )
         assert {release.status for release in report.releases} == {"delivered"}
         return {release.query: release.index for release in report.releases}
 
@@ -72,7 +74,9 @@ class ReplaySite:
 
     def run_replay(self, *arguments, expected_exit_code=0):
         arguments = "audit", "replay", *arguments, "--key-file", self.key_file
-        return run_cli(*arguments, "--config", self.cluster.get_config("auditor"), expected_exit_code=expected_exit_code)
+        return run_cli(
+            *arguments, "--config", self.cluster.get_config("auditor"), expected_exit_code=expected_exit_code
+        )
 
 
 @pytest.fixture(scope="module")
@@ -123,13 +127,19 @@ def test_commands_follow_the_key_and_the_audit_shows_the_results(create_cluster,
         (index, str(windows[1]), query, "identical") for query, index in indexes.items()
     ]
     result = site.run_replay(days, "--from", windows[0], "--to", TODAY, "--json", expected_exit_code=75).json
-    assert [row["status"] for row in result["releases"][::3]] == ["no-record", "identical", *["no-record"] * 2]
+    assert [row["status"] for row in result["releases"][::3]] == [
+        "no-record",
+        "identical",
+        *["no-record"] * 2,
+    ]
 
     arguments = days, "--from", windows[1], "--to", windows[2], "--key-file", second_key_file, "--unit"
     unit = site.run_replay(*arguments, "c-2", "--json").json["unit"]
     audit = cluster.run_as("auditor", "audit", "--html", page := tmp_path / "report.html")
     assert (unit["release_indexes"], unit["versions"]) == ([indexes["tasks"], later_indexes["tasks"]], [1])
-    assert unit["rho"] == sum(row["rho"] for row in audit["releases"] if row["index"] in unit["release_indexes"])
+    assert unit["rho"] == sum(
+        row["rho"] for row in audit["releases"] if row["index"] in unit["release_indexes"]
+    )
     assert 0 < unit["epsilon"] < audit["lifetime"]["epsilon"]
     assert "Unit C-1 is in 6 releases" in site.run_replay(*arguments, "C-1").stdout
     unit = site.replay_days(days, windows[1], unit="C-99").unit
@@ -137,12 +147,17 @@ def test_commands_follow_the_key_and_the_audit_shows_the_results(create_cluster,
     assert site.replay_days(days, windows[0], unit="C-1").unit.unknown_indexes
 
     # Other files do not erase an earlier proof.
-    assert "other-input" in site.run_replay(days / str(windows[2]), "--window", windows[1], expected_exit_code=2).stdout
+    assert (
+        "other-input"
+        in site.run_replay(days / str(windows[2]), "--window", windows[1], expected_exit_code=2).stdout
+    )
     statuses = [row["replay_status"] for row in cluster.run_as("auditor", "audit")["releases"][::3]]
     assert statuses == ["no-record", "identical", "identical", "no-record"]
     text = run_cli("audit", "--all", "--config", cluster.get_config("auditor")).stdout
     for content in (text, page.read_text()):
-        assert all(each in content for each in ("Enabled replay", "Disabled replay", "6 identical, 6 no-record"))
+        assert all(
+            each in content for each in ("Enabled replay", "Disabled replay", "6 identical, 6 no-record")
+        )
 
 
 def test_text_through_submit_totals_is_different_and_honest_totals_are_not_identical(site, tmp_path):
@@ -209,7 +224,9 @@ def test_recorded_settings_apply_and_a_changed_register_accuses_nobody(site, tmp
     window, rows = site.choose_window(), [row | {"id": index % 6} for index, row in enumerate(ROWS * 2)]
     register = write_csv(tmp_path / "register.csv", ROWS[:4])
     config_file = site.write_config(f'row_id_column = "id"\nunit_register = "{register}"')
-    site.release_day(path := write_csv(tmp_path / "a.csv", rows), window, config_file, query_names=MAIN_QUERIES)
+    site.release_day(
+        path := write_csv(tmp_path / "a.csv", rows), window, config_file, query_names=MAIN_QUERIES
+    )
     report = site.replay_days(path, window, releaser_file=config_file, unit="C-5")
     assert report.ok and report.unit.release_indexes == []
     assert report.releases[0].reading.settings.row_id_column == "id"

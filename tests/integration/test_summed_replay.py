@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 
 from egressgate.errors import InputError
+from egressgate.owner.signer import write_key_file
 from egressgate.releaser import client, release_outcomes
 from egressgate.releaser.summed_tables import unpack_totals
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.replay import replay_releases
 from egressgate.tlog.keys import KeyType, generate_signing_key
-from egressgate.owner.signer import write_key_file
 from tests.support.accumulator import PLAN, AccumulatorSite, add_accumulator, create_row
 from tests.support.cluster import TODAY
 from tests.support.replay import enable_replay
@@ -31,7 +31,10 @@ def site(create_module_cluster, tmp_path_factory):
 
 def release_day(site, config_name="releaser", **accumulator_settings):
     window = next(WINDOWS)
-    with site.run_accumulator(**accumulator_settings) as accumulator, accumulator.create_client(window) as trainer:
+    with (
+        site.run_accumulator(**accumulator_settings) as accumulator,
+        accumulator.create_client(window) as trainer,
+    ):
         assert all(trainer.add_row(create_row(index)) for index in range(5))
     site.seal_day(window)
     release_outcomes(site.cluster.get_config(config_name), site.location, window)
@@ -40,7 +43,9 @@ def release_day(site, config_name="releaser", **accumulator_settings):
 
 def replay_day(site, window, **options):
     key_file = site.cluster.directory / "replay.key"
-    return replay_releases(site.cluster.get_config("auditor"), site.location, window, key_file=key_file, **options)
+    return replay_releases(
+        site.cluster.get_config("auditor"), site.location, window, key_file=key_file, **options
+    )
 
 
 def test_unit_is_found_by_its_keyed_hash(site, tmp_path):
@@ -56,21 +61,25 @@ def test_unit_is_found_by_its_keyed_hash(site, tmp_path):
         replay_day(site, window, unit="c-3", unit_hash_key_file=tmp_path / "other.key")
 
 
-def test_change_of_one_grid_unit_after_the_accumulator_is_different(site, monkeypatch):
+# The encoding of `adapter` rounds, so a change by one grid unit would leave the honest bytes.
+@pytest.mark.parametrize(("query", "change"), [("contracts", 1), ("probe", 1), ("adapter", 2**26)])
+def test_change_of_one_value_after_the_accumulator_is_different(site, monkeypatch, query, change):
     async def compute_altered_totals(*arguments, **options):
         totals = await compute_totals_in_thread(*arguments, **options)
-        values = np.frombuffer(unpack_totals(totals.payloads["adapter"]), "<i8").copy()
-        values[-1] += 1
-        return dataclasses.replace(totals, payloads={**totals.payloads, "adapter": values.tobytes()})
+        values = np.frombuffer(unpack_totals(totals.payloads[query]), "<i8").copy()
+        values[-1] += change
+        return dataclasses.replace(totals, payloads={**totals.payloads, query: values.tobytes()})
 
     monkeypatch.setattr(client, "compute_totals_in_thread", compute_altered_totals)
     report = replay_day(site, release_day(site))
     assert report.exit_code == 1
-    assert {row.query: row.status for row in report.releases if row.reason} == {"adapter": "different"}
+    assert {row.query: row.status for row in report.releases if row.reason} == {query: "different"}
 
 
 def test_part_that_another_key_signed_is_not_identical(site, tmp_path):
-    write_key_file(tmp_path / "other.key", key := generate_signing_key("site-0000/accumulator", KeyType.ED25519))
+    write_key_file(
+        tmp_path / "other.key", key := generate_signing_key("site-0000/accumulator", KeyType.ED25519)
+    )
     lines = site.cluster.get_config("releaser").read_text().splitlines()
     site.cluster.get_config("other-releaser").write_text(
         "\n".join(

@@ -30,6 +30,7 @@ from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding,
 from egressgate.audit.reports.builder import build_report, build_summary
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.reports.release_states import VerifiedRecords, count_undelivered_releases
+from egressgate.audit.reports.replay_rows import list_replay_warnings
 from egressgate.audit.reports.report import AuditReport, Delivery
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.audit.sources.erasure_reader import ErasureReader
@@ -38,6 +39,7 @@ from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.payload_reader import PayloadReader
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.proposal_reader import ProposalReader
+from egressgate.audit.sources.replay_records import ReplayRecordReader
 from egressgate.audit.sources.retired_gates import GateFindings
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
@@ -115,6 +117,7 @@ class Auditor:
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._gate_findings = GateFindings(self._store)
         self._payloads = PayloadReader(self._site, self._peers, config.gate_urls)
+        self.replays = ReplayRecordReader(self._site, self._store, self._peers, config.gate_urls)
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
         )
@@ -201,6 +204,7 @@ class Auditor:
             self._journals.traffic,
             self._payloads.checked_positions,
         )
+        self.replays.add_results(report.releases)
         return msgspec.structs.replace(report, proposals=self._proposals.list_pending())
 
     def _store_file_arrivals(self) -> None:
@@ -379,6 +383,7 @@ class Auditor:
         self._store.verify_integrity()
         self._site.load_stored()
         self._erasures.load_stored()
+        self.replays.load_stored()
         self._site.may_be_retired = self._gate_findings.has_findings(self._records.site.position[0])
         self._status = None
         if self._records.site.copies:
@@ -489,6 +494,7 @@ class Auditor:
         assessment.merge(self._site.assess_view())
         assessment.merge(self._cross_check_findings)
         assessment.merge(self._payloads.assessment)
+        assessment.warnings += list_replay_warnings(self.replays.results)
         # A cross-check that is interrupted adds no findings.
         assessment.merge(Assessment(violations=self._journals.list_stored_violations()))
         assessment.merge(Assessment(violations=self._model.assess_view().violations))

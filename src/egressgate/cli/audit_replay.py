@@ -147,7 +147,9 @@ def format_replay(report: "ReplayReport") -> str:
         for release in report.releases
     ]
     sections = ["\n".join(map(escape_text, lines)), format_table(header, rows) if rows else ""]
-    return "\n\n".join(filter(None, [*sections, report.unit and escape_text(_describe_unit(report.unit))]))
+    return "\n\n".join(
+        filter(None, [*sections, escape_text(_describe_unit(report.unit)) if report.unit else ""])
+    )
 
 
 def _describe_unit(unit: "UnitUsage") -> str:

@@ -6,6 +6,7 @@ import datetime
 import signal
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from egressgate.aggregator.candidates import promote_candidate, reject_candidate
 from egressgate.aggregator.config import OperatorConfig
@@ -23,9 +24,13 @@ from egressgate.demo import task
 from egressgate.demo.offline_training import Training, skip_noise, train_offline
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.lineage.candidates import VersionState
+from egressgate.owner.client import Owner
+from egressgate.owner.replay_key import enable_replay, load_replay_key
 from egressgate.privacy.accounting import GRID_BOUND, allocate_charges, compute_grid_sigma, compute_rho_cap
 from egressgate.releaser.client import ReleaseClient, WaitFor
 from egressgate.releaser.reports import ReleaseReport
+from egressgate.replay import run_replay
+from egressgate.replay.site_inputs import load_site_inputs
 from egressgate.transport.config import load_config
 
 EPSILON, DELTA = "8", "1e-6"
@@ -132,6 +137,9 @@ class _Tour:
         self._report_progress(describe_sizes(self._contract_counts))
         self._report_progress(describe_noise())
         self._report_progress(f"Untrained held-out accuracy: {held_out.measure_accuracy(None):.1%}")
+        site_directory = self._cluster.directory / "sites" / self._sites[0].name
+        key_file = site_directory / "replay.key"
+        await asyncio.to_thread(enable_replay, Owner(site_directory / "owner.toml"), key_file)
         accuracy, accuracy_without_noise = [], []
         for week, windows in enumerate(WEEKS, 1):
             for window in windows:
@@ -156,8 +164,23 @@ class _Tour:
         self._report_progress(
             f"The vendor recomputed version {recomputed.version} bit for bit from its releases."
         )
+        await self._replay_window(self._sites[0], WEEKS[-1][-1], key_file)
         audit = await self._sites[0].auditor.run_audit()
         return DemoResult(accuracy, accuracy_without_noise, self._candidates, audit)
+
+    async def _replay_window(self, site: _Site, window: datetime.date, key_file: Path) -> None:
+        path, keys = self._get_outcomes_file(site, window), [load_replay_key(key_file)]
+        audit, inputs = await site.auditor.run_audit(), load_site_inputs(key_file.parent)
+        report = await run_replay(site.auditor, audit, path, (window, window), keys, inputs)
+        if not report.ok:
+            raise VerificationError("demo", f"the replay of {window} has exit code {report.exit_code}")
+        self._report_progress(
+            f"The auditor of {site.name} replayed the {len(report.releases)} releases of {window}: "
+            "each byte is that day's clipped totals plus noise."
+        )
+
+    def _get_outcomes_file(self, site: _Site, window: datetime.date) -> Path:
+        return self._cluster.directory / "sites" / site.name / "outcomes" / f"{window}.parquet"
 
     async def _pull_models(self, newest: VersionSummary) -> None:
         """Each site takes a model only with its proof, and computes its updates on the stable one."""
@@ -247,7 +270,7 @@ class _Tour:
         wait_for: WaitFor = "delivered",
         added_contract_count: int = 0,
     ) -> ReleaseReport:
-        path = self._cluster.directory / "sites" / site.name / "outcomes" / f"{window}.parquet"
+        path = self._get_outcomes_file(site, window)
         contract_count = self._contract_counts[site.index] + added_contract_count
         candidate_weights = task.read_weights(site.candidate_model) if site.candidate_model else None
         task.write_outcomes(

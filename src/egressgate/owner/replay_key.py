@@ -21,8 +21,8 @@ _KEY_PREFIX = "egressgate-replay-key"  # So that no other secret is taken for on
 def load_replay_key(path: Path) -> PrivateKey:
     with suppress(ValueError):
         prefix, digits = read_bounded_text(path, "replay key").split()
-        if prefix == _KEY_PREFIX:
-            return PrivateKey(bytes.fromhex(digits))
+        if prefix == _KEY_PREFIX and len(secret := bytes.fromhex(digits)) == PrivateKey.SIZE:
+            return PrivateKey(secret)
     raise InputError(f"{path} is not a replay key file; `egressgate policy enable-replay` creates one")
 
 

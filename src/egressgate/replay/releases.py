@@ -155,7 +155,7 @@ async def _fetch_records(
     for release in logged:
         if release.ledger.replay_key is not None:
             indexes[release.row.generation].append(release.row.index)
-    records = {}
+    records: dict[Position, bytes] = {}
     for generation in indexes:
         found = await auditor.replays.fetch_records(generation, indexes[generation], timeout_seconds)
         records |= {(generation, index): data for index, data in found.items()}

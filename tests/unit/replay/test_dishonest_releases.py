@@ -51,7 +51,9 @@ QUERIES = ("tasks", "update")
 def write_day(directory: Path, window: datetime.date = WINDOW, prefix: str = "c") -> None:
     """The first unit exceeds the clip norm of both queries."""
     writer = OutcomeWriter(directory, window)
-    rows = [{"contract_id": f"{prefix}{index}", "update": np.full(DIMENSION, 0.002)} for index in (0, 0, 1, 2)]
+    rows = [
+        {"contract_id": f"{prefix}{index}", "update": np.full(DIMENSION, 0.002)} for index in (0, 0, 1, 2)
+    ]
     writer.write_rows(rows)
     writer.mark_complete()
 
@@ -174,7 +176,9 @@ def test_one_other_chunk_digest_is_different_although_the_whole_digest_matches(t
     assert day.replay_releases(tmp_path) == {"tasks": "identical", "update": "different"}
 
 
-@pytest.mark.parametrize("enable_seconds", [0, 150, SEND_TIME - 10], ids=["first", "after-reading", "after-upload"])
+@pytest.mark.parametrize(
+    "enable_seconds", [0, 150, SEND_TIME - 10], ids=["first", "after-reading", "after-upload"]
+)
 def test_scheduled_day_is_identical_whenever_replay_was_enabled(tmp_path, monkeypatch, enable_seconds):
     async def run_schedule(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as times:
