@@ -23,7 +23,7 @@ def test_released_names_are_defined_in_their_released_modules(module_name: str, 
         assert getattr(module, name).__module__ == module.__name__
 
 
-@pytest.mark.parametrize("package", ["releaser", "audit", "aggregator"])
+@pytest.mark.parametrize("package", ["releaser", "audit", "aggregator", "replay"])
 def test_reference_page_has_every_public_name(package: str) -> None:
     words = set(re.findall(r"\w+", (Path(__file__).parents[2] / "docs/python-api.md").read_text()))
     module = importlib.import_module(f"egressgate.{package}")

@@ -95,7 +95,7 @@ def replay_windows(
         raise InputError(f"--from {first.date()} is after --to {last.date()}")
     # The other audit commands need neither pyarrow nor NumPy.
     from egressgate.owner.replay_key import load_replay_key
-    from egressgate.replay import run_replay
+    from egressgate.replay.releases import run_replay
     from egressgate.replay.site_inputs import load_site_inputs
 
     keys = list(map(load_replay_key, key_files))

@@ -29,7 +29,7 @@ from egressgate.owner.replay_key import enable_replay, load_replay_key
 from egressgate.privacy.accounting import GRID_BOUND, allocate_charges, compute_grid_sigma, compute_rho_cap
 from egressgate.releaser.client import ReleaseClient, WaitFor
 from egressgate.releaser.reports import ReleaseReport
-from egressgate.replay import run_replay
+from egressgate.replay.releases import run_replay
 from egressgate.replay.site_inputs import load_site_inputs
 from egressgate.transport.config import load_config
 
