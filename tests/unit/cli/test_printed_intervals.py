@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from egressgate.aggregator.statistics_export import StatisticsExport
 from egressgate.cli.stats import _format_export
 
 
@@ -35,10 +36,9 @@ def format_statistics(total: float, interval: tuple[float, float], digests: tupl
         )
         statistics.append(SimpleNamespace(by_base_version=[statistic], **vars(statistic)))
         ratios.append(SimpleNamespace(by_base_version=[ratio], **vars(ratio)))
-    result = SimpleNamespace(
+    result = StatisticsExport(
         statistics=statistics,
         ratios=ratios,
-        erased_inputs=[],
         label="week-1",
         **dict.fromkeys(("version", "first_version", "release_count", "enrolled_site_count"), 1),
     )
