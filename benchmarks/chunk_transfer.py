@@ -51,20 +51,23 @@ _PACKED_TOTAL_BYTES = 6  # The totals of `release_totals` have 41 bits.
 class KernelLink:
     """Routes the loopback traffic of some ports through two TUN devices."""
 
-    def __init__(self, round_trip_ms: int, queue_ms: int, *, is_upload: bool, is_shared: bool) -> None:
+    def __init__(
+        self, round_trip_ms: int, queue_ms: int, *, is_upload: bool, is_shared: bool, jitter_ms: int = 0
+    ) -> None:
         """If `is_shared`, both directions use the limited device."""
         self._device = "uplink" if is_upload else "downlink"  # The one that is limited and counted.
         self._round_trip_ms = round_trip_ms
         self._queue_ms = max(queue_ms, round_trip_ms)
         self._is_shared = is_shared
+        self._jitter_ms = jitter_ms
 
     @contextlib.contextmanager
     def route_ports(self, ports: list[int], directory: Path) -> Iterator[None]:
         source_file = Path(__file__).with_name("emulated_hosts") / "delay_link.c"
         run_commands(f"cc -O2 -o {directory}/delay_link {source_file}")
-        with subprocess.Popen(
-            [directory / "delay_link", "uplink", "downlink", str(500 * self._round_trip_ms)]
-        ) as process:
+        delays_microseconds = str(500 * self._round_trip_ms), str(1000 * self._jitter_ms)
+        command = ["nice", "-n", "-15", directory / "delay_link", "uplink", "downlink", *delays_microseconds]
+        with subprocess.Popen(command) as process:
             try:
                 while "downlink" not in dict(socket.if_nameindex()).values() and process.poll() is None:
                     time.sleep(0.01)

@@ -35,13 +35,14 @@ from benchmarks.chunk_transfer import KernelLink, build_plan, read_peak_mib, run
 from benchmarks.link_proxies import insert_proxies
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
-from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query
+from egressgate.privacy.plan import VALUE_SIZE_BYTES, Plan, Query
 from egressgate.releaser.client import ReleaseClient
+from egressgate.transport.timing import STALE_RATE_SECONDS
 
 BYTES_PER_MBIT = 125_000
 BACKLOG_NIGHT_COUNT = 7
 SLOW_LINK_MBIT = 10
-IDLE_SECONDS = 3  # Earlier requests end, and TCP starts slowly again, as in each night.
+IDLE_SECONDS = STALE_RATE_SECONDS + 1  # Earlier requests end, and TCP starts slowly again, as in each night.
 
 
 class UploadBenchmark:
@@ -49,15 +50,17 @@ class UploadBenchmark:
         self.size_bytes = round(arguments.size_mib * 2**20)
         plan = build_plan(self.size_bytes)
         queries = (*plan.queries, Query(name="count", kind="count", clip_norm=1))
-        plan = msgspec.structs.replace(plan, queries=queries)
-        provision_local_cluster(directory, ClusterOptions(site_count=1, plan=plan))
+        self.ports = self.provision_nodes(directory, msgspec.structs.replace(plan, queries=queries), stack)
         self.cluster, self._ages = Cluster(directory), itertools.count()
         self._totals = np.random.default_rng(0).integers(2**40, size=self.size_bytes // VALUE_SIZE_BYTES)
         self._listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-        self.ports = {
-            node.name: urlsplit(node.url).port for node in self.cluster.nodes if node.group == "shard-0"
-        }
-        self.link = KernelLink(arguments.round_trip_ms, arguments.queue_ms, is_upload=True, is_shared=False)
+        self.link = KernelLink(
+            arguments.round_trip_ms,
+            arguments.queue_ms,
+            is_upload=True,
+            is_shared=False,
+            jitter_ms=arguments.jitter_ms,
+        )
         ports = [*self.ports.values(), self._listener.getsockname()[1]]
         stack.enter_context(self.link.route_ports(ports, directory))
         if arguments.nginx:
@@ -68,6 +71,12 @@ class UploadBenchmark:
             node for node in self.cluster.get_status() if node.role == "gate"
         )
         self._cpu_seconds: dict[int, float] = {}  # When the last entry was witnessed.
+
+    def provision_nodes(self, directory: Path, plan: Plan, _stack: contextlib.ExitStack) -> dict[str, int]:
+        """Return the ports behind the link, by the name of their server."""
+        provision_local_cluster(directory, ClusterOptions(site_count=1, plan=plan))
+        nodes = Cluster(directory).nodes
+        return {node.name: urlsplit(node.url).port for node in nodes if node.group == "shard-0"}
 
     def time_release(self, query: str = "adapter", *, is_delivered: bool = True) -> float:
         """Return the time from the witnessed entry to the receipt."""
@@ -135,11 +144,24 @@ class UploadBenchmark:
 
 
 @contextlib.contextmanager
-def filter_packets(rules: str) -> Iterator[None]:
-    chain = f"chain output {{ type filter hook output priority 0; {rules} }};"
-    run_commands(f"nft table ip faults {{ {chain} }}")
+def filter_packets(rules: str, table: str = "faults", hook: str = "output") -> Iterator[None]:
+    chain = f"chain {hook} {{ type filter hook {hook} priority 0; {rules} }};"
+    run_commands(f"nft table ip {table} {{ {chain} }}")
     yield
-    run_commands("nft delete table ip faults")
+    run_commands(f"nft delete table ip {table}")
+
+
+@contextlib.contextmanager
+def limit_link(selector: str, mbit: float) -> Iterator[None]:
+    """Limit the packets that leave the link and match `selector`, which has the syntax of tc-u32(8)."""
+    run_commands(
+        "tc qdisc add dev downlink clsact",
+        "ip link add slow up type ifb",
+        f"tc qdisc add dev slow root tbf rate {mbit}mbit burst 3000 latency 50ms",
+        f"tc filter add dev downlink ingress u32 match ip {selector} action mirred egress redirect dev slow",
+    )
+    yield
+    run_commands("tc qdisc delete dev downlink clsact", "ip link delete slow")
 
 
 @contextlib.contextmanager
@@ -185,17 +207,8 @@ def measure_backlog(benchmark: UploadBenchmark, mbit: float) -> None:
 
 
 def measure_slow_replica(benchmark: UploadBenchmark, mbit: float) -> None:
-    @contextlib.contextmanager
-    def limit_link(name: str) -> Iterator[None]:
-        run_commands(
-            "tc qdisc add dev downlink clsact",
-            "ip link add slow up type ifb",
-            f"tc qdisc add dev slow root tbf rate {SLOW_LINK_MBIT}mbit burst 3000 latency 50ms",
-            f"tc filter add dev downlink ingress u32 match ip dport {benchmark.ports[name]} 0xffff "
-            "action mirred egress redirect dev slow",
-        )
-        yield
-        run_commands("tc qdisc delete dev downlink clsact", "ip link delete slow")
+    def limit_port(name: str) -> contextlib.AbstractContextManager[None]:
+        return limit_link(f"dport {benchmark.ports[name]} 0xffff", SLOW_LINK_MBIT)
 
     def limit_cpu(name: str) -> contextlib.AbstractContextManager[None]:
         nodes = [node for node in benchmark.cluster.get_status() if node.name == name]
@@ -206,7 +219,7 @@ def measure_slow_replica(benchmark: UploadBenchmark, mbit: float) -> None:
 
     faults = {
         "healthy": contextlib.nullcontext,
-        "slow_link": limit_link,
+        "slow_link": limit_port,
         "slow_cpu": limit_cpu,
         "dead": drop_packets,
     }
@@ -228,6 +241,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=float, nargs="+", default=[100])
     parser.add_argument("--round-trip-ms", type=int, default=20)
     parser.add_argument("--queue-ms", type=int, default=50, help="the token bucket's maximum queueing delay")
+    parser.add_argument("--jitter-ms", type=int, default=0, help="the most that is added to a round trip")
     parser.add_argument("--nginx", action="store_true", help="with its default limits")
     parser.add_argument("--repeats", type=int, default=3, help="of each case; at most 35 releases in all")
     arguments = parser.parse_args()

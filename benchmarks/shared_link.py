@@ -92,6 +92,8 @@ async def run_site(
     file: PayloadFile,
     round_trip_seconds: float,
 ) -> None:
+    path = DeliveryPath(round_trip_seconds)  # As in a gate, it lasts from one night to the next.
+
     async def time_upload(mode: str, start_time: float) -> float:
         async def send_range(chunks: range, route: RangeRoute) -> list[int]:
             offsets = file.locate_chunks(chunks)
@@ -105,7 +107,7 @@ async def run_site(
                 ShardClient(http, urls, None, history, fails_fast=True),
                 history.shuffle_targets(urls)[0],
             )
-            path = DeliveryPath(round_trip_seconds)
+
             http.open_connection(url, path.count_connections(file.chunk_count))
             await asyncio.sleep(start_time - time.time())
             if mode == "plain":
@@ -170,23 +172,33 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
             # In a night, the cosignatures and the entries take two round trips first.
             pipe.send((mode, start_time + 2 * link.round_trip_ms / 1000))
         time.sleep(_LEAD_SECONDS - 0.1)
-        initial_bytes = sum(links.read_sent_bytes(site_links))
+        initial_bytes = links.read_sent_bytes(site_links)
         time.sleep(delay_seconds)
         with filter_packets(rules):
             seconds = [round(pipe.recv(), 2) for pipe in pipes]
-        sent_bytes = sum(links.read_sent_bytes(site_links)) - initial_bytes
+        byte_counts = zip(links.read_sent_bytes(site_links), initial_bytes, strict=True)
+        copies = [round((end - start) / file.size_bytes, 3) for end, start in byte_counts]
         ranked = sorted(zip(seconds, site_links, strict=True), key=lambda each: each[0])
         result = {
             "fault": fault,
             "mode": mode,
             "p50_seconds": ranked[len(ranked) // 2][0],
             "p99_seconds": ranked[len(ranked) * 99 // 100][0],
-            "copies": round(sent_bytes / arguments.sites / file.size_bytes, 3),
+            "copies": round(sum(copies) / len(copies), 3),
+            "max_site_copies": max(copies),
             "max_seconds_by_round_trip_ms": dict(
                 sorted({link.round_trip_ms: each for each, link in ranked}.items())
             ),
         }
         print(json.dumps(result), flush=True)
+        print(
+            "   ",
+            *(
+                f"{l.round_trip_ms}/{l.rate_mbit}:{t:.1f}:{c:.2f}"
+                for l, t, c in sorted(zip(site_links, seconds, copies), key=lambda e: e[0].round_trip_ms)
+            ),
+            flush=True,
+        )  # TEMP
 
 
 def main() -> None:

@@ -1,6 +1,8 @@
 /* Joins two TUN devices by a link with a fixed delay, on kernels without netem.
  *
- *     delay_link DEVICE DEVICE ONE_WAY_MICROSECONDS
+ *     delay_link DEVICE DEVICE ONE_WAY_MICROSECONDS [JITTER_MICROSECONDS]
+ *
+ * The round trip grows by up to the jitter, which is drawn again every 20 ms. Packets keep their order.
  */
 #define _GNU_SOURCE
 #include <err.h>
@@ -40,9 +42,10 @@ static struct pollfd open_device(const char *name) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 4) errx(2, "usage: delay_link DEVICE DEVICE ONE_WAY_MICROSECONDS");
+    if (argc < 4) errx(2, "usage: delay_link DEVICE DEVICE ONE_WAY_MICROSECONDS [JITTER_MICROSECONDS]");
     struct pollfd devices[2] = {open_device(argv[1]), open_device(argv[2])};
-    int64_t delay_microseconds = atoll(argv[3]);
+    int64_t delay_microseconds = atoll(argv[3]), max_jitter_microseconds = argc > 4 ? atoll(argv[4]) / 2 : 0;
+    int64_t jitter_microseconds = 0, next_draw_microseconds = 0;
     for (uint64_t head = 0, tail = 0;;) {
         int64_t remaining = 0;
         for (; head < tail; head++) {
@@ -53,6 +56,10 @@ int main(int argc, char **argv) {
         }
         struct timespec timeout = {remaining / 1000000, remaining % 1000000 * 1000};
         ppoll(devices, 2, head < tail ? &timeout : NULL, NULL);
+        if (get_microseconds() >= next_draw_microseconds) {
+            jitter_microseconds = random() % (max_jitter_microseconds + 1);
+            next_draw_microseconds = get_microseconds() + 20000;
+        }
         for (int index = 0; index < 2; index++) {
             for (int count = 0; devices[index].revents && count < READ_BATCH_SIZE; count++) {
                 struct packet *packet = &queue[tail % QUEUE_LENGTH];
@@ -60,7 +67,7 @@ int main(int argc, char **argv) {
                 if ((packet->size = read(devices[index].fd, read_buffer, sizeof read_buffer)) < 0) break;
                 if (!(packet->bytes = malloc(packet->size))) err(1, "cannot allocate a packet");
                 memcpy(packet->bytes, read_buffer, packet->size);
-                packet->due_microseconds = get_microseconds() + delay_microseconds;
+                packet->due_microseconds = get_microseconds() + delay_microseconds + jitter_microseconds;
                 packet->output_descriptor = devices[1 - index].fd;
                 tail++;
             }
