@@ -5,15 +5,17 @@ import shutil
 import signal
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from egressgate.api.gate import SendRecord
 from egressgate.cluster.ports import allocate_ports
-from tests.support.cluster import TODAY
+from tests.support.cluster import TODAY, wait_until
 from tests.upgrade.fleet import Fleet, Version
 
 IDLE_SECONDS = 7  # Several rechecks, whose requests then share a journal record.
+HEDGED_AGE_DAYS = 20  # No other step releases this window.
 
 
 def format_window(age_days: int) -> str:
@@ -33,7 +35,8 @@ def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = fr
 
 def read_send_records(fleet: Fleet, site: int) -> list[SendRecord]:
     paths = fleet.get_config("owner", site).parent.glob("gate-*/data/send-journal")
-    lines = (line for path in paths for line in path.read_text().splitlines()[1:])
+    # The first line is a header, and a running gate may not have finished the last one.
+    lines = (line for path in paths for line in path.read_text().split("\n")[1:-1])
     return [msgspec.json.decode(line.partition(" ")[2], type=SendRecord) for line in lines]
 
 
@@ -59,6 +62,32 @@ def release_and_withdraw(fleet: Fleet, site: int, age_days: int) -> None:
     fleet.run_as("old", "releaser", site, "release", *arguments, exit_code=3)
 
 
+def release_with_hedge(fleet: Fleet, site: int, age_days: int) -> None:
+    """Pause the whole shard until a delivery is hedged. An idle probe could find one paused replica."""
+
+    def has_hedged_delivery() -> bool:
+        records = [record for record in read_send_records(fleet, site) if record.url.endswith("/deliver")]
+        deliveries = {
+            (record.sha256, record.url) for record in records if record.sha256 not in earlier_digests
+        }
+        return len(deliveries) > len(dict(deliveries))
+
+    shards = fleet.cluster.list_members("shard-0")
+    earlier_digests = {record.sha256 for record in read_send_records(fleet, site)}
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            for name in shards:
+                fleet.cluster.signal_node(name, signal.SIGSTOP)
+            release = executor.submit(fleet.release, "new", site, age_days)
+            wait_until(has_hedged_delivery)
+        finally:
+            for name in shards:
+                fleet.cluster.signal_node(name, signal.SIGCONT)
+        release.result()
+    for name in shards:
+        fleet.wait_until_ready(name)
+
+
 def release_past_silent_nodes(fleet: Fleet, site: int, first_age_days: int) -> None:
     """Make an upgraded gate hedge its requests and probe, by pausing each shard replica with a witness."""
     for index, shard in enumerate(fleet.cluster.list_members("shard-0")):
@@ -69,10 +98,9 @@ def release_past_silent_nodes(fleet: Fleet, site: int, first_age_days: int) -> N
         for name in names:
             fleet.cluster.signal_node(name, signal.SIGCONT)
         fleet.wait_until_ready(shard)
+    release_with_hedge(fleet, site, HEDGED_AGE_DAYS)
     time.sleep(IDLE_SECONDS)
     records = read_send_records(fleet, site)
-    deliveries = {(record.sha256, record.url) for record in records if record.url.endswith("/deliver")}
-    fleet.check(len(deliveries) > len(dict(deliveries)), "no delivery went to two shard replicas")
     fleet.check(any(record.max_send_count > 1 for record in records), "no journal record is shared")
     check_audits(fleet, site)
 
