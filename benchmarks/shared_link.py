@@ -53,9 +53,11 @@ from egressgate.transport.transfer_window import DeliveryPath
 FAULTS = {
     "none": (0.0, ""),
     "loss": (0.0, "numgen random mod 1000 < 5 drop;"),
-    "zone": (0.7, "ip daddr 198.51.100.1 drop; ip saddr 198.51.100.1 drop;"),
+    "zone": (2.5, "ip daddr 198.51.100.1 drop; ip saddr 198.51.100.1 drop;"),
 }
 _LEAD_SECONDS = 3.0
+_COMPUTING_SECONDS = (0.4, 1.0)  # The range of a site's time for its reading and noise.
+_ENTRIES_BYTES = 10_000
 
 
 class UploadedRange(msgspec.Struct):
@@ -65,6 +67,7 @@ class UploadedRange(msgspec.Struct):
 
 
 UPLOAD = Endpoint("/upload-chunks", UploadedRange, MissingChunks, 2**28)
+SEND_ENTRIES = Endpoint("/entries", bytes, bytes)
 
 
 async def receive_ranges(config: ShardConfig, chunk_count: int, received_flags: mmap.mmap) -> None:
@@ -78,7 +81,11 @@ async def receive_ranges(config: ShardConfig, chunk_count: int, received_flags: 
             indexes=[each for each in range(chunk_count) if not received_flags[offset + each]]
         )
 
+    async def accept_entries(_entries: bytes, _: object) -> bytes:
+        return b""
+
     (router := Router()).add_endpoint(UPLOAD, record_range, None)
+    router.add_endpoint(SEND_ENTRIES, accept_entries, None)
     context = create_server_context(config.tls, require_client_certificate=False)
     async with serve_http(config.listen, router, context):
         await asyncio.Event().wait()
@@ -94,7 +101,7 @@ async def run_site(
 ) -> None:
     path = DeliveryPath(round_trip_seconds)  # As in a gate, it lasts from one night to the next.
 
-    async def time_upload(mode: str, start_time: float) -> float:
+    async def time_upload(mode: str, start_time: float, delay_seconds: float) -> float:
         async def send_range(chunks: range, route: RangeRoute) -> list[int]:
             offsets = file.locate_chunks(chunks)
             message = UploadedRange(site_index, chunks.start, bytes(offsets.stop - offsets.start))
@@ -109,7 +116,8 @@ async def run_site(
             )
 
             http.open_connection(url, path.count_connections(file.chunk_count))
-            await asyncio.sleep(start_time - time.time())
+            await asyncio.sleep(start_time + delay_seconds - time.time())
+            await client.call(SEND_ENTRIES, bytes(_ENTRIES_BYTES), MAX_CALL_SECONDS)
             if mode == "plain":
                 message = UploadedRange(site_index, 0, bytes(file.size_bytes))
                 with mock.patch.object(http_connection, "enable_pacing"):
@@ -169,8 +177,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
         received_flags[:] = bytes(len(received_flags))
         start_time, (delay_seconds, rules) = time.time() + _LEAD_SECONDS, FAULTS[fault]
         for pipe, link in zip(pipes, site_links, strict=True):
-            # In a night, the cosignatures and the entries take two round trips first.
-            pipe.send((mode, start_time + 2 * link.round_trip_ms / 1000))
+            # In a night, the roster's proof and the cosignatures take two round trips first.
+            pipe.send((mode, start_time, random.uniform(*_COMPUTING_SECONDS) + 2 * link.round_trip_ms / 1000))
         time.sleep(_LEAD_SECONDS - 0.1)
         initial_bytes = links.read_sent_bytes(site_links)
         time.sleep(delay_seconds)
@@ -191,14 +199,6 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
             ),
         }
         print(json.dumps(result), flush=True)
-        print(
-            "   ",
-            *(
-                f"{l.round_trip_ms}/{l.rate_mbit}:{t:.1f}:{c:.2f}"
-                for l, t, c in sorted(zip(site_links, seconds, copies), key=lambda e: e[0].round_trip_ms)
-            ),
-            flush=True,
-        )  # TEMP
 
 
 def main() -> None:

@@ -129,8 +129,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="of each fault; at most 35 releases in all")
     parser.set_defaults(size_mib=40, queue_ms=50, jitter_ms=0, nginx=False)
     arguments = parser.parse_args()
-    if run_commands("ip link show up") or os.path.samefile(
-        "/proc/self/ns/mnt", f"/proc/{os.getppid()}/ns/mnt"
+    if run_commands("ip link show up") or Path.samefile(
+        Path("/proc/self/ns/mnt"), f"/proc/{os.getppid()}/ns/mnt"
     ):
         parser.error("the benchmark changes the routes and /etc/hosts, so it needs `unshare --net --mount`")
     run_commands("ip link set lo up")

@@ -143,7 +143,7 @@ class AddressFailover:
     def _demote_addresses(self, working_connection: ClientConnection) -> None:
         for address, connection in self.used_connections.items():
             if connection is not working_connection:
-                connection.demote_address()
+                connection.demote_address(has_failed=True)
                 self.pool.close_idle_connections(address)
 
 

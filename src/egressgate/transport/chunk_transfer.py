@@ -91,7 +91,12 @@ async def deliver_files(
     urls = sorted(urls, key=lambda url: (is_url_suspect(url), loop.time() < end_times.get(url, 0)))
     is_short = sum(upload.chunk_count for upload in uploads) <= INITIAL_DELIVERY_CHUNK_COUNT
     race = ReplicaRace(
-        urls, path.round_trip_seconds, loop.time(), record_progress, is_url_suspect, paces_startup=is_short
+        urls,
+        path.round_trip_seconds,
+        loop.time(),
+        record_progress,
+        is_url_suspect,
+        avoids_queue=is_short and path.is_distant(),
     )
     max_range_length = min(upload.max_range_length for upload in uploads)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)
@@ -307,7 +312,7 @@ class _Transfer:
         if chunks:
             self._failure_count, self._last_error = 0, None
             self._accepted_count += len(chunks)
-        if chunks and not request.is_trial:
+        if chunks and not (request.is_trial or request.route.is_repeated):
             accepted_count, latency_seconds = (
                 self._accepted_count - request.accepted_count,
                 now - request.start_time,

@@ -17,6 +17,11 @@ MAX_CONNECTIONS_PER_SERVER = 1024
 
 
 class ConnectionPool:
+    """An upload's connections go to different addresses of a public URL. See journal/upload-faults.md.
+
+    Each takes the next range when it is free. So a slow machine gets few ranges, and a dead one loses one.
+    """
+
     def __init__(self, connector: Connector, route: Route) -> None:
         self.route = route
         self.connections: set[ClientConnection] = set()
@@ -45,6 +50,7 @@ class ConnectionPool:
         monitor: RequestMonitor,
         *,
         is_repeat: bool,
+        is_upload: bool = False,
         avoided_addresses: Collection[SocketAddress] = (),
     ) -> ClientConnection:
         """Open a connection, or continue the handshake of an earlier request.
@@ -56,7 +62,7 @@ class ConnectionPool:
             if connection.get_wait_start_time() < math.inf:
                 connection.demote_address()
         spare_handshake = None if avoided_addresses else self._take_spare_handshake(is_repeat)
-        handshake = spare_handshake or self._start_handshake(avoided_addresses)
+        handshake = spare_handshake or self._start_handshake(avoided_addresses, is_upload=is_upload)
         monitor.read_progress = handshake.read_progress
         if self.route.silence_start_time < math.inf:
             monitor.wake_caller()
@@ -123,14 +129,22 @@ class ConnectionPool:
         for _ in range(total_count - len(self.connections) - len(self._handshakes)):
             if self.spare_handshake is not None:
                 self._unclaimed_handshakes.add(self.spare_handshake)
-            self.spare_handshake = self._start_handshake()
+            self.spare_handshake = self._start_handshake(is_upload=True)
 
-    def _start_handshake(self, avoided_addresses: Collection[SocketAddress] = ()) -> Handshake:
-        if len(self.connections) + len(self._handshakes) >= MAX_CONNECTIONS_PER_SERVER:
+    def _start_handshake(
+        self, avoided_addresses: Collection[SocketAddress] = (), *, is_upload: bool
+    ) -> Handshake:
+        if (count := len(self.connections) + len(self._handshakes)) >= MAX_CONNECTIONS_PER_SERVER:
             raise UnavailableError(
                 f"{MAX_CONNECTIONS_PER_SERVER} requests to {self.route.authority} are in progress"
             )
-        handshake = Handshake(self._connector, self.route, self._end_lost_handshakes, avoided_addresses)
+        handshake = Handshake(
+            self._connector,
+            self.route,
+            self._end_lost_handshakes,
+            avoided_addresses,
+            count if is_upload else 0,
+        )
         self._handshakes.add(handshake)
         handshake.task.add_done_callback(lambda _: self._finish_handshake(handshake))
         return handshake

@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 
 from egressgate.errors import AuthorizationError, InputError, ServerCertificateError, UnavailableError
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport import heartbeats
 from egressgate.transport.address_failover import AddressFailover
 from egressgate.transport.awaited_servers import current_trackers
@@ -73,12 +74,15 @@ class PooledHttpClient:
             monitor.get_proxy_deadline = lambda: self._connector.proxy_queue.end_time
         if request.needs_new_connection:
             pool.close_idle_connections()
+        if is_upload := len(request.body) >= CHUNK_SIZE_BYTES:
+            self._demote_lost_addresses(now)
         connection = idle_connection = pool.take_idle_connection(failover.used_connections)
         try:
             connection = connection or await pool.open_connection(
                 deadline,
                 monitor,
                 is_repeat=request.needs_new_connection,
+                is_upload=is_upload,
                 avoided_addresses=failover.used_connections,
             )
             failover.claim_connection(connection)
@@ -89,7 +93,7 @@ class PooledHttpClient:
             if request.monitor is not None:
                 monitor.read_progress = connection.track_progress(has_proxy=route.proxy_url is not None)
             exchange = connection.send_message(
-                head, request.body, deadline, paces_startup=monitor.paces_startup
+                head, request.body, deadline, avoids_queue=monitor.avoids_queue
             )
             progress = monitor.read_progress() if connection.detector.probe_time < math.inf else None
             if progress and progress.loss_time < now + MIN_OVERDUE_SECONDS:
@@ -156,6 +160,14 @@ class PooledHttpClient:
     def close_connections(self) -> None:
         for pool in self._pools.values():
             pool.close_connections()
+
+    def _demote_lost_addresses(self, now: float) -> None:
+        """All replicas share a public URL's addresses, so a repeat could meet the dead one again."""
+        for connection in [each for pool in self._pools.values() for each in pool.connections]:
+            if connection.address is not None and connection.is_exchange_lost(now):
+                connection.demote_address(has_failed=True)
+                for pool in self._pools.values():
+                    pool.close_idle_connections(connection.address)
 
     def _get_pool(self, base_url: str) -> ConnectionPool:
         if base_url not in self._pools:

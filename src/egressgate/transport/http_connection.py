@@ -22,9 +22,9 @@ from egressgate.transport.sockets import (
     enable_pacing,
     read_transfer_state,
 )
-from egressgate.transport.startup_pacer import pace_startup
-from egressgate.transport.timing import MIN_BYTES_PER_SECOND, STALE_RATE_SECONDS
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from egressgate.transport.tls import get_peer_identity
+from egressgate.transport.upload_pacer import UploadPacer
 
 MAX_REPLY_BYTES = 128 << 20
 # Beyond this share of an exchange's bytes, a second of silence may only be lost retransmissions.
@@ -45,19 +45,19 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         # Set by its handshake, if the host has several addresses. Later handshakes avoid a demoted one.
         self.address: SocketAddress | None = None
         self.address_count = 1
-        self.demote_address: Callable[[], None] = lambda: None
+        self.demote_address: Callable[..., None] = lambda **_: None  # See `Resolver.demote_address`.
         self._exchange: tuple[asyncio.Future[Response], asyncio.TimerHandle] | None = None
         self._response_headers: dict[str, str] | None = None
         self._is_deferred = self._expects_heartbeats = self._is_paced = False
         self._send_time = self._heartbeat_deadline = 0.0  # In loop time.
-        self._upload_end_time = -math.inf  # Of the last exchange with a large body; infinity during one.
+        self._pacer = UploadPacer(detector.socket)
 
     @cached_property
     def server_identity(self) -> PeerIdentity | None:
         return get_peer_identity(self.transport)
 
     def send_message(
-        self, head: bytes, body: bytes, deadline: float, *, paces_startup: bool = False
+        self, head: bytes, body: bytes, deadline: float, *, avoids_queue: bool = False
     ) -> asyncio.Future[Response]:
         if not self.is_parsing or self.transport.is_closing():
             raise ConnectionResetError("the server closed the connection")
@@ -69,15 +69,20 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         write_message(self.transport, head, body)  # Under BBR, this would not restart the window.
         if len(body) >= CHUNK_SIZE_BYTES:
             self._is_paced = enable_pacing(self.detector.socket)
-            was_idle = self._send_time >= self._upload_end_time + STALE_RATE_SECONDS
-            if paces_startup and self._is_paced and was_idle:
-                pace_startup(self.detector.socket, response.done)
-            self._upload_end_time = math.inf
+            if self._is_paced:
+                self._pacer.start_pacing(avoids_queue=avoids_queue)
         return response
 
     def get_wait_start_time(self) -> float:
         """Return when the request was sent, or infinity if its response has begun."""
         return self._send_time if self._exchange and self._response_headers is None else math.inf
+
+    def is_exchange_lost(self, now: float) -> bool:
+        """Return whether the server's kernel has stopped acknowledging the running exchange."""
+        if self._exchange is None or self.detector.probe_time == math.inf:
+            return False
+        state = read_transfer_state(self.detector.socket)
+        return self.detector.get_loss_time(state, self._send_time, now) <= now
 
     def abandon_exchange(self) -> None:
         """Close the connection, unless the reply has arrived and so another request may be using it."""
@@ -191,7 +196,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
             return
         (response, timer), self._exchange = self._exchange, None
         timer.cancel()
-        self._upload_end_time = min(self._upload_end_time, asyncio.get_running_loop().time())
+        self._pacer.stop_pacing()
         self.detector.stop_probes()
         if response.cancelled():
             return

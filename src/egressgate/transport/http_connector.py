@@ -80,7 +80,10 @@ class Handshake:
         route: Route,
         on_connect: Callable[[], None],
         avoided_addresses: Collection[SocketAddress] = (),
+        address_index: int = 0,
     ) -> None:
+        """Behind a public URL, it starts at `address_index` in its route's order of the addresses."""
+        self._address_index = address_index
         self._avoided_addresses = frozenset(avoided_addresses)
         self._on_connect = on_connect
         self._connector = connector
@@ -124,6 +127,8 @@ class Handshake:
             hop = self._next_hop
             rotation = sum(hop.path_prefix.encode()) if hop.path_prefix else None
             addresses = await self._connector.resolver.resolve_host(hop.host, hop.port, rotation=rotation)
+            if rotation is not None:
+                addresses = self._connector.resolver.skip_addresses(addresses, self._address_index)
             addresses.sort(key=self._avoided_addresses.__contains__)
             self._detector = detector = LossDetector(await self._connect_socket(addresses))
             self._on_connect()
@@ -181,7 +186,7 @@ class Handshake:
                     connection = await outcome
                     break
             if connection is None or connection.address != address:
-                demote_address()
+                demote_address(has_failed=True)
             return connection or own_task.result()
         finally:
             for task in tasks:

@@ -42,7 +42,8 @@ class RangeRoute:
     url: str = ""  # Of its newest attempt, and finally of its reply.
     monitor: RequestMonitor = field(default_factory=RequestMonitor)
     size_bytes: float = math.inf  # Of its body.
-    paces_startup: bool = False  # The sender passes it to `monitor`.
+    avoids_queue: bool = False  # The sender passes it to `monitor`.
+    is_repeated: bool = False  # Its sender has started again, so its latency does not describe the path.
 
 
 @dataclass(slots=True)
@@ -55,6 +56,7 @@ class _RunningRequest:
     next_trial_time: float = -math.inf
     is_losing_packets: bool = False
     is_lossy: bool = False
+    send_time: float = math.inf  # Of its first attempt.
     has_arrived: bool = False  # A heartbeat has shown that it has reached its replica.
 
 
@@ -73,7 +75,7 @@ class ReplicaRace:
         record_progress: Callable[[], None] = lambda: None,
         is_url_suspect: Callable[[str], bool] = lambda _: False,
         *,
-        paces_startup: bool = False,
+        avoids_queue: bool = False,
     ) -> None:
         """`record_progress` is called whenever a request is seen to be alive.
 
@@ -84,7 +86,7 @@ class ReplicaRace:
         self._round_trip_seconds = round_trip_seconds
         self._record_progress = record_progress
         self._is_url_suspect = is_url_suspect
-        self._paces_startup = paces_startup
+        self._avoids_queue = avoids_queue
         # A slow start takes this long, so no shorter time says anything against a replica.
         self._min_delay_seconds = MIN_CHUNK_OVERDUE_SECONDS / 2 + CHUNK_LATENCY_FACTOR * round_trip_seconds
         self._trial_time = now + self._min_delay_seconds
@@ -105,7 +107,7 @@ class ReplicaRace:
                     interval_seconds = MAX_CHUNK_OVERDUE_SECONDS if self._proof_factor > 1 else math.inf
                     request.next_trial_time = start_time + interval_seconds
         route = RangeRoute(tuple(urls), is_raced=chunk_count > 0 and not is_trial, url=urls[0])
-        route.paces_startup = self._paces_startup
+        route.avoids_queue = self._avoids_queue
         if chunk_count:
             self._requests[route] = _RunningRequest(route.url, chunk_count, start_time, start_time)
         return route
@@ -119,7 +121,11 @@ class ReplicaRace:
         self._record_progress()
         sample = _Sample(request.chunk_count, now - request.start_time, now)
         if route.is_raced:
-            if route.urls[0] == self._urls[0]:  # After a failure, another replica has replied.
+            # After a failure, another replica has replied. Only one balancer may have failed, though.
+            last_sample = self._samples.get(self._urls[0])
+            if route.urls[0] == self._urls[0] and not (
+                last_sample and last_sample.end_time > request.start_time
+            ):
                 self._prefer_url(route.url)
         elif self._compute_gain(sample, now) > self._proof_factor * self._count_rivals():
             self._prefer_url(route.url)
@@ -137,6 +143,8 @@ class ReplicaRace:
             progress = route.monitor.read_progress()
             if progress is None or progress.send_time is None:
                 continue
+            request.send_time = min(request.send_time, progress.send_time)
+            route.is_repeated = progress.send_time > request.send_time
             if progress.transfer_seconds > request.transfer_seconds:
                 self.transfer_time = now
                 if request.is_losing_packets:

@@ -10,7 +10,7 @@ import os
 import socket
 from typing import Any
 
-from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, MAX_CALL_SECONDS
 
 SocketAddress = tuple[socket.AddressFamily, tuple[Any, ...]]
 _Lookup = asyncio.Future[list[SocketAddress] | OSError]
@@ -24,6 +24,7 @@ class Resolver:
         self._lookups: dict[tuple[str, int], _Lookup] = {}
         self._last_addresses: dict[tuple[str, int], list[SocketAddress]] = {}
         self._failed_addresses: dict[tuple[str, int], list[SocketAddress]] = {}  # The latest failure last.
+        self._failure_times: dict[SocketAddress, float] = {}
 
     async def resolve_host(
         self,
@@ -53,12 +54,24 @@ class Resolver:
             each for each in failed_addresses if each in addresses
         ]
 
-    def demote_address(self, host: str, port: int, address: SocketAddress) -> None:
-        """Make `address` the last of `host` in later results."""
+    def demote_address(
+        self, host: str, port: int, address: SocketAddress, *, has_failed: bool = False
+    ) -> None:
+        """Make `address` the last of `host` in later results. Without `has_failed`, it is only a suspect."""
         key = host, port
         addresses, failures = self._last_addresses.get(key, []), self._failed_addresses.get(key, [])
         earlier_failures = [each for each in failures if each != address and each in addresses]
         self._failed_addresses[key] = [*earlier_failures, address]
+        if has_failed:
+            self._failure_times[address] = asyncio.get_running_loop().time()
+
+    def skip_addresses(self, addresses: list[SocketAddress], count: int) -> list[SocketAddress]:
+        """Rotate a result of `resolve_host` by `count`. Addresses that have just failed stay last."""
+        min_time = asyncio.get_running_loop().time() - MAX_CALL_SECONDS
+        self._failure_times = {key: time for key, time in self._failure_times.items() if time > min_time}
+        working = collections.deque(address for address in addresses if address not in self._failure_times)
+        working.rotate(-count)
+        return [*working, *(address for address in addresses if address in self._failure_times)]
 
     def _rotate_addresses(self, addresses: list[SocketAddress], rotation: int) -> list[SocketAddress]:
         """Each position keeps its family."""

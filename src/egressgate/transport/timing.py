@@ -80,11 +80,12 @@ PEER_TIMEOUT_SECONDS = 3
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 # After this idle time, a connection's next upload measures the path again. No pause within one is as long.
 STALE_RATE_SECONDS = 5.0
-# An upload's start reads its round trip this often, and slows down if that exceeds the least by the second.
+# An upload reads its connection's state this often. A round trip that exceeds the least by the second shows
+# a queue.
 PACING_INTERVAL_SECONDS = 0.05
-MAX_QUEUE_DELAY_SECONDS = 0.03
-# That ends after this time, which covers a slow start at 250 ms, and bounds the cost of a queue that stays.
-PACING_STARTUP_SECONDS = 3.0
+MAX_QUEUE_DELAY_SECONDS = 0.01
+# Without lost packets, only this excess does, which is more than the jitter of usual links.
+MAX_JITTER_SECONDS = 0.08
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.

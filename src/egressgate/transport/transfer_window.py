@@ -31,7 +31,7 @@ SLOW_START_ROUND_TRIP_COUNT = 5
 # Bound one transfer's connections and memory. The second fills 1 Gbit/s at a round trip of 250 ms.
 MAX_REQUEST_COUNT = 32
 MAX_WINDOW_CHUNK_COUNT = 256
-# A delivery starts with this many in flight. They take 10.5 s at 1 Mbit/s, within a proxy's timeout of 15 s.
+# A first delivery starts with this many. They take 10.5 s at 1 Mbit/s, within a proxy's timeout of 15 s.
 INITIAL_DELIVERY_CHUNK_COUNT = 10
 # With its other fields, such a range fits nginx's default body limit.
 PROXY_RANGE_LENGTH = MAX_CHUNK_REQUEST_BYTES // CHUNK_SIZE_BYTES - 1
@@ -63,6 +63,7 @@ class TransferWindow:
         self.chunks_per_second = self._max_chunks_per_second = 0.0
         self._min_request_count = INITIAL_REQUEST_COUNT
         self._min_latency_seconds = math.inf
+        self._distant_request_count = 0  # A distant path keeps this many, unless its link is slow.
         self._first_request_count = 0  # Of the requests that are still to reply, those on new connections.
 
     def record_failure(self, range_length: int) -> None:
@@ -92,6 +93,9 @@ class TransferWindow:
             # Pauses hardly count, and an object store takes two large parts faster than four small ones.
             self._min_request_count = INITIAL_REQUEST_COUNT
         chunk_count = self._compute_chunk_count(range_length, accepted_count, latency_seconds)
+        self._min_request_count = max(
+            self._min_request_count, min(self._distant_request_count, int(chunk_count / PROXY_RANGE_LENGTH))
+        )
         self.range_length = min(
             math.ceil(chunk_count / self._min_request_count),
             self._max_chunk_count // self._min_request_count,
@@ -108,7 +112,8 @@ class TransferWindow:
         )
         spacing_seconds = min(self._min_latency_seconds / self.request_count, MAX_SPACING_SECONDS)
         # A link that has earned further requests is fast, and they start apart while they connect.
-        is_spaced = self.request_count == INITIAL_REQUEST_COUNT and spacing_seconds >= MIN_SPACING_SECONDS
+        max_spaced_count = max(INITIAL_REQUEST_COUNT, min(self._distant_request_count, FAST_REQUEST_COUNT))
+        is_spaced = self.request_count <= max_spaced_count and spacing_seconds >= MIN_SPACING_SECONDS
         self.spacing_seconds = spacing_seconds if is_spaced else 0.0
 
     def _compute_chunk_count(self, range_length: int, accepted_count: int, latency_seconds: float) -> float:
@@ -120,7 +125,7 @@ class TransferWindow:
             self._first_request_count -= 1
             accepted_count = range_length * self.request_count
             if latency_seconds < _MAX_SLOW_START_FACTOR * self._slow_start_seconds:
-                latency_seconds /= 2
+                latency_seconds /= 3
         self.chunks_per_second = accepted_count / latency_seconds
         # The first of several requests to end sees a fraction of the rate, which must not close connections.
         self._max_chunks_per_second = max(self._max_chunks_per_second, self.chunks_per_second)
@@ -149,7 +154,8 @@ class DeliveryPath:
     """What a gate remembers of the path to its shard, from one upload to the next."""
 
     round_trip_seconds: float = math.inf  # The least latency of any request.
-    initial_chunk_count: int = INITIAL_DELIVERY_CHUNK_COUNT  # Lower on a very slow link, and after a failure.
+    # In flight at an upload's start: as many as in the previous one, and fewer after a failure.
+    initial_chunk_count: int = INITIAL_DELIVERY_CHUNK_COUNT
     max_range_length: int = MAX_DELIVERY_CHUNK_COUNT  # Lower after a 413.
     # A proxy may close the connection before its 413 can be read. This lasts until an upload is complete.
     has_lost_large_range: bool = False
@@ -166,17 +172,20 @@ class DeliveryPath:
         self.has_needed_short_ranges |= self.has_lost_large_range
         self.has_lost_large_range = False
 
+    def is_distant(self) -> bool:
+        """Further connections then shorten a slow start, and keep their share of a busy link."""
+        return SLOW_START_ROUND_TRIP_COUNT * self.round_trip_seconds > MIN_REMAINDER_SECONDS / 2
+
     def count_connections(self, chunk_count: int) -> int:
         """Return the number of requests with which an upload of `chunk_count` chunks starts."""
-        if chunk_count <= min(self.initial_chunk_count, self.max_range_length):
+        max_count = min(self.initial_chunk_count, INITIAL_DELIVERY_CHUNK_COUNT)
+        if chunk_count <= min(max_count, self.max_range_length):
             return 1  # That costs the shard least, and its reply has the receipt.
         is_limited = self.max_range_length <= PROXY_RANGE_LENGTH
-        # Further connections shorten a slow start, which matters only on a distant path.
-        is_distant = SLOW_START_ROUND_TRIP_COUNT * self.round_trip_seconds > MIN_REMAINDER_SECONDS / 2
-        min_length = PROXY_RANGE_LENGTH if is_limited or is_distant else EFFICIENT_RANGE_LENGTH
+        min_length = PROXY_RANGE_LENGTH if is_limited or self.is_distant() else EFFICIENT_RANGE_LENGTH
         count = min(
             int(MAX_WINDOW_FRACTION * chunk_count / min_length),
-            self.initial_chunk_count if is_limited else min(self.initial_chunk_count, FAST_REQUEST_COUNT),
+            max_count if is_limited else min(max_count, FAST_REQUEST_COUNT),
         )
         return max(count, INITIAL_REQUEST_COUNT)
 
@@ -195,7 +204,10 @@ class DeliveryWindow(TransferWindow):
         # Every connection starts at once. One that joined later would still be slow at the upload's end.
         self._first_request_count = connection_count = path.count_connections(total_count)
         self.request_count = self._min_request_count = max(connection_count, INITIAL_REQUEST_COUNT)
-        self.range_length = min(path.initial_chunk_count // connection_count, self._max_range_length)
+        self._distant_request_count = connection_count if path.is_distant() else 0
+        initial_count = min(path.initial_chunk_count, self._max_chunk_count)
+        self.range_length = min(initial_count // connection_count, self._max_range_length)
+        self._full_chunk_count = 0  # In flight while chunks were unsent. The last ranges understate the rate.
 
     def record_failure(self, range_length: int) -> None:
         super().record_failure(range_length)
@@ -219,6 +231,11 @@ class DeliveryWindow(TransferWindow):
         chunk_count = int(
             2 * WINDOW_SECONDS * accepted_count / max(latency_seconds, _CLOCK_RESOLUTION_SECONDS)
         )
+        if unsent_count:
+            self._full_chunk_count = self.request_count * self.range_length
         self._path.initial_chunk_count = max(
-            min(chunk_count, INITIAL_DELIVERY_CHUNK_COUNT), INITIAL_REQUEST_COUNT
+            min(chunk_count, INITIAL_DELIVERY_CHUNK_COUNT), INITIAL_REQUEST_COUNT, self._full_chunk_count
         )
+        # The last requests should end together, because one connection is slow to take over the link.
+        share_length = math.ceil(max(unsent_count / self.request_count, self.range_length / 2))
+        self.range_length = min(self.range_length, share_length)

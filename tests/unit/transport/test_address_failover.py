@@ -16,10 +16,11 @@ import uvloop
 from msgspec.structs import replace
 
 from egressgate.errors import NotFoundError, UnavailableError, UnreachableError
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import sign_text
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE
-from egressgate.transport import http_server, resolver
+from egressgate.transport import http_connector, http_server, resolver, sockets
 from egressgate.transport.address_failover import AddressFailover
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, OverloadedError, encode_error
@@ -31,6 +32,7 @@ from egressgate.transport.router import Router
 from egressgate.transport.rpc import Call, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_server_context
+from tests.simulation.runtime.loop import run_simulation
 from tests.support.site_log import derive_key
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text
 
@@ -127,7 +129,7 @@ async def serve_addresses(
             return server.sockets[0].getsockname()[1]
         front_router = Router()
         for method in ("GET", "POST"):
-            front_router.add_raw(method, "/", answer_request, None)
+            front_router.add_raw(method, "/", answer_request, None, max_request_bytes=CHUNK_SIZE_BYTES)
         return (await stack.enter_async_context(serve_http("127.0.0.1:0", front_router, context))).port
 
     def look_up_host(host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:
@@ -326,3 +328,61 @@ def test_clients_spread_over_the_addresses_of_the_preferred_family(monkeypatch: 
 
     monkeypatch.setattr(resolver, "look_up_host", look_up_host)
     assert uvloop.run(list_first_addresses()) == set(preferred)
+
+
+def send_bodies(http: HttpClient, member_id: int, count: int, size_bytes: int) -> Awaitable[list[Response]]:
+    url, request = f"https://{HOST}/shard-0-{member_id}", Request("POST", "/", bytes(size_bytes))
+    return asyncio.gather(*(http.send_request(url, request, WAIT_TIMEOUT_SECONDS) for _ in range(count)))
+
+
+@pytest.fixture
+def _long_handshake_timeouts(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On a busy machine, an overdue handshake would move to another address."""
+    monkeypatch.setattr(http_connector, "HANDSHAKE_ATTEMPT_DELAY_SECONDS", WAIT_TIMEOUT_SECONDS)
+    monkeypatch.setattr(sockets, "CONNECTION_ATTEMPT_DELAY_SECONDS", WAIT_TIMEOUT_SECONDS)
+
+
+@pytest.mark.usefixtures("_long_handshake_timeouts")
+@pytest.mark.parametrize(("size_bytes", "expected_counts"), [(CHUNK_SIZE_BYTES, [1, 1, 1]), (10, [0, 0, 3])])
+def test_only_the_connections_of_an_upload_spread_over_the_addresses(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch, size_bytes: int, expected_counts: list[int]
+) -> None:
+    async def count_requests() -> list[int]:
+        answer = encode_error(OverloadedError("busy", 1))
+        async with serve_addresses(organisation, monkeypatch, answer, answer, answer) as addresses:
+            await send_bodies(addresses.http, 0, 3, size_bytes)
+            return sorted(addresses.request_counts)
+
+    assert uvloop.run(count_requests()) == expected_counts
+
+
+@pytest.mark.parametrize(
+    ("has_failed", "elapsed_seconds", "expected_count"), [(True, 0, 2), (True, 61, 3), (False, 0, 3)]
+)
+def test_upload_skips_only_an_address_that_has_just_failed(
+    has_failed: bool, elapsed_seconds: float, expected_count: int
+) -> None:
+    async def count_first_addresses() -> int:
+        addresses = [(socket.AF_INET, (f"192.0.2.{index}", 443)) for index in range(3)]
+        (host_resolver := resolver.Resolver()).demote_address(HOST, 443, addresses[2], has_failed=has_failed)
+        await asyncio.sleep(elapsed_seconds)
+        return len({host_resolver.skip_addresses(addresses, count)[0] for count in range(3)})
+
+    assert run_simulation(count_first_addresses()) == expected_count
+
+
+@pytest.mark.usefixtures("_long_handshake_timeouts")
+def test_range_for_another_replica_avoids_the_address_that_has_lost_a_request(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def count_requests() -> list[int]:
+        answer = encode_error(OverloadedError("busy", 1))
+        async with serve_addresses(organisation, monkeypatch, answer, answer) as addresses:
+            for member_id in (0, 2):  # With two addresses, both start at the same one.
+                await send_bodies(addresses.http, member_id, 1, CHUNK_SIZE_BYTES)
+            (connection,) = addresses.http._pools[f"https://{HOST}/shard-0-0"].connections
+            monkeypatch.setattr(connection, "is_exchange_lost", lambda _: True)
+            await send_bodies(addresses.http, 2, 1, CHUNK_SIZE_BYTES)
+            return sorted(addresses.request_counts)
+
+    assert uvloop.run(count_requests()) == [1, 2]

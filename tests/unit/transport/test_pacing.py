@@ -9,19 +9,19 @@ import pytest
 import uvloop
 
 from egressgate.limits import CHUNK_SIZE_BYTES
-from egressgate.transport import http_connection, sockets, startup_pacer
+from egressgate.transport import http_connection, sockets, upload_pacer
 from egressgate.transport.chunk_transfer import FileUpload, deliver_files
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.replica_race import RangeRoute, ReplicaRace
+from egressgate.transport.replica_race import RangeRoute
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import Call, Endpoint
-from egressgate.transport.timing import PACING_INTERVAL_SECONDS, PACING_STARTUP_SECONDS
+from egressgate.transport.timing import PACING_INTERVAL_SECONDS, STALE_RATE_SECONDS
 from egressgate.transport.transfer_window import DeliveryPath
-from tests.simulation.runtime.loop import run_simulation
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.unit.transport.support import Text
 from tests.unit.transport.test_connections import WAIT_TIMEOUT_SECONDS, Organisation, serve_echo
 
@@ -77,63 +77,81 @@ def test_idle_connection_leaves_bbr_until_its_next_large_body(
     assert uvloop.run(list_algorithm_names()) == [b"bbr", expected_name, b"bbr"]
 
 
-def build_state(delivered_bytes: int, round_trip_seconds: float) -> sockets.TransferState:
+def build_state(
+    delivered_bytes: float, delay_seconds: float, lost_fraction: float = 0
+) -> sockets.TransferState:
     return sockets.read_transfer_state(None)._replace(
         delivered_bytes=delivered_bytes,
+        sent_bytes=delivered_bytes,
+        retransmitted_bytes=lost_fraction * delivered_bytes,
         has_unacknowledged_data=True,
-        round_trip_seconds=round_trip_seconds,
+        round_trip_seconds=0.02 + delay_seconds,
         min_round_trip_seconds=0.02,
     )
 
 
 @pytest.mark.parametrize(
-    ("bytes_per_second", "round_trip_seconds", "expected_limit"),
+    ("bytes_per_second", "delay_seconds", "lost_fraction", "avoids_queue", "expected_limit"),
     [
-        (10_000_000, 0.04, sockets.UNLIMITED_BYTES_PER_SECOND),
-        (10_000_000, 0.06, 9_000_000),
-        (1000, 0.06, startup_pacer.MIN_LIMIT_BYTES_PER_SECOND),
+        pytest.param(10e6, 0.04, 0.1, False, 9e6, id="overflowing queue"),
+        pytest.param(1000, 0.04, 0.1, False, upload_pacer.MIN_LIMIT_BYTES_PER_SECOND, id="least limit"),
+        pytest.param(10e6, 0.005, 0.1, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="random loss"),
+        pytest.param(10e6, 0.5, 0.01, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="other traffic"),
+        pytest.param(10e6, 0.1, 0, True, 9e6, id="short upload and a long queue"),
+        pytest.param(10e6, 0.07, 0, True, sockets.UNLIMITED_BYTES_PER_SECOND, id="short upload and jitter"),
     ],
 )
-def test_limit_is_below_the_delivery_rate_only_while_there_is_a_queue(
-    bytes_per_second: int, round_trip_seconds: float, expected_limit: float
+def test_limit_is_below_the_delivery_rate_only_during_a_congestion(
+    bytes_per_second: float,
+    delay_seconds: float,
+    lost_fraction: float,
+    avoids_queue: bool,
+    expected_limit: float,
 ) -> None:
-    limit = startup_pacer.PacingLimit()
+    (limit := upload_pacer.PacingLimit()).start_request(0, avoids_queue=avoids_queue)
     for now in range(3):
-        limit.record_state(build_state(now * bytes_per_second, round_trip_seconds), now)
+        limit.record_state(build_state(now * bytes_per_second, delay_seconds, lost_fraction), now)
     assert limit.bytes_per_second == pytest.approx(expected_limit)
-    limit.record_state(build_state(3 * bytes_per_second, 0.02), 3)
+    limit.record_state(build_state(3 * bytes_per_second, 0, lost_fraction), 3)
     assert limit.bytes_per_second >= min(1.09 * expected_limit, sockets.UNLIMITED_BYTES_PER_SECOND)
 
 
-@pytest.mark.parametrize(
-    ("is_finished", "first_limit"),
-    [(False, startup_pacer.MIN_LIMIT_BYTES_PER_SECOND), (True, sockets.UNLIMITED_BYTES_PER_SECOND)],
-)
-def test_queue_that_stays_limits_only_the_start_of_an_upload(
-    monkeypatch: pytest.MonkeyPatch, is_finished: bool, first_limit: float
+@pytest.mark.parametrize(("pause_seconds", "is_limit_kept"), [(1, True), (STALE_RATE_SECONDS, False)])
+def test_limit_ends_with_its_request_and_returns_for_the_next_one_of_that_upload(
+    monkeypatch: pytest.MonkeyPatch, pause_seconds: float, is_limit_kept: bool
 ) -> None:
-    async def read_limits() -> list[int]:
-        limits = []
+    async def list_limited_steps() -> list[bool]:
+        def is_limited() -> bool:
+            rate = tcp_socket.getsockopt(socket.SOL_SOCKET, sockets.SO_MAX_PACING_RATE)
+            return rate < sockets.UNLIMITED_BYTES_PER_SECOND
+
         with socket.socket() as tcp_socket:
-            startup_pacer.pace_startup(tcp_socket, lambda: is_finished)
-            for _ in range(2):
-                await asyncio.sleep(0.6 * PACING_STARTUP_SECONDS)
-                limits.append(tcp_socket.getsockopt(socket.SOL_SOCKET, sockets.SO_MAX_PACING_RATE))
-        return limits
+            (pacer := upload_pacer.UploadPacer(tcp_socket)).start_pacing(avoids_queue=False)
+            await asyncio.sleep(1)
+            steps = [is_limited()]
+            pacer.stop_pacing()
+            await asyncio.sleep(pause_seconds)
+            steps.append(is_limited())
+            pacer.start_pacing(avoids_queue=False)
+            return [*steps, is_limited()]
 
-    monkeypatch.setattr(startup_pacer, "read_transfer_state", lambda _: build_state(0, 0.5))
-    expected = [first_limit, sockets.UNLIMITED_BYTES_PER_SECOND]
-    assert run_simulation(read_limits()) == expected
+    monkeypatch.setattr(
+        upload_pacer, "read_transfer_state", lambda _: build_state(1e6 * get_loop_seconds(), 0.5, 0.1)
+    )
+    assert run_simulation(list_limited_steps()) == [True, False, is_limit_kept]
 
 
-@pytest.mark.parametrize(("chunk_counts", "expected_count"), [([9], 1), ([9, 9], 1), ([40], 0)])
-def test_only_a_short_upload_on_an_idle_connection_yields_to_a_queue(
-    monkeypatch: pytest.MonkeyPatch, chunk_counts: list[int], expected_count: int
+@pytest.mark.parametrize(
+    ("chunk_count", "round_trip_seconds", "avoids_queue"),
+    [(9, 0.25, True), (9, 0.02, False), (40, 0.25, False)],
+)
+def test_only_a_short_upload_on_a_distant_path_avoids_a_queue(
+    monkeypatch: pytest.MonkeyPatch, chunk_count: int, round_trip_seconds: float, avoids_queue: bool
 ) -> None:
     async def accept_request(_: Request) -> Response:
         return Response(200, Call(endpoint, Text("stored"), None).request.body)
 
-    async def upload_file(client: ShardClient, url: str, chunk_count: int) -> None:
+    async def upload_file(client: ShardClient, url: str) -> None:
         async def send_range(chunks: range, route: RangeRoute) -> set[int]:
             call = Call(endpoint, Text("a" * len(chunks) * CHUNK_SIZE_BYTES), None)
             await client.send_call(call, WAIT_TIMEOUT_SECONDS, route=route)
@@ -141,7 +159,9 @@ def test_only_a_short_upload_on_an_idle_connection_yields_to_a_queue(
             return missing_indexes
 
         missing_indexes = set(range(chunk_count))
-        await deliver_files([FileUpload(chunk_count, send_range)], [url, url], DeliveryPath(0.02))
+        await deliver_files(
+            [FileUpload(chunk_count, send_range)], [url, url], DeliveryPath(round_trip_seconds)
+        )
 
     async def upload_files() -> None:
         router = Router()
@@ -151,25 +171,23 @@ def test_only_a_short_upload_on_an_idle_connection_yields_to_a_queue(
             create_outbound_client(OutboundConfig()) as http,
         ):
             url = f"http://127.0.0.1:{server.port}"
-            for chunk_count in chunk_counts:
-                await upload_file(ShardClient(http, [url], None), url, chunk_count)
+            await upload_file(ShardClient(http, [url], None), url)
 
     endpoint = Endpoint("/v1/test-chunks", Text, Text, 2**23)
     monkeypatch.setattr(sockets, "MIN_PACED_ROUND_TRIP_SECONDS", 0)
-    monkeypatch.setattr(http_connection, "STALE_RATE_SECONDS", 1000)
-    monkeypatch.setattr(ReplicaRace, "needs_trial", lambda *_: False)  # A trial opens another connection.
-    monkeypatch.setattr(http_connection, "pace_startup", pace_startup := mock.Mock())
+    monkeypatch.setattr(upload_pacer.UploadPacer, "start_pacing", start_pacing := mock.Mock())
     uvloop.run(upload_files())
-    assert pace_startup.call_count == expected_count
+    assert {call.kwargs["avoids_queue"] for call in start_pacing.call_args_list} == {avoids_queue}
 
 
-@pytest.mark.xfail(strict=True, reason="the pacing takes jitter for a queue")
-def test_jitter_without_a_queue_does_not_limit_an_upload() -> None:
-    limit, bytes_per_second = startup_pacer.PacingLimit(), 10e6
+@pytest.mark.parametrize("avoids_queue", [False, True])
+def test_jitter_without_a_queue_does_not_limit_an_upload(avoids_queue: bool) -> None:
+    limit, bytes_per_second = upload_pacer.PacingLimit(), 10e6
+    limit.start_request(0, avoids_queue=avoids_queue)
     delivered_bytes = 0.0
     for index, round_trip_seconds in enumerate([0.06, 0.09, 0.04, 0.08] * 10):
         limit.record_state(
-            build_state(int(delivered_bytes), round_trip_seconds), index * PACING_INTERVAL_SECONDS
+            build_state(delivered_bytes, round_trip_seconds - 0.02), index * PACING_INTERVAL_SECONDS
         )
         delivered_bytes += min(bytes_per_second, limit.bytes_per_second) * PACING_INTERVAL_SECONDS
     assert limit.bytes_per_second > bytes_per_second / 2

@@ -9,6 +9,7 @@ import pytest
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_DELIVERY_CHUNK_COUNT
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.call_schedule import CallSchedule
+from egressgate.transport.chunk_transfer import MAX_TRIAL_LENGTH
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import RequestProgress, Response
 from egressgate.transport.replica_race import RangeRoute, ReplicaRace
@@ -177,3 +178,42 @@ def test_upload_goes_on_with_two_requests_once_one_takes_half_a_second(latency_s
         range_length = window.range_length
         window.record_reply(range_length, range_length * window.request_count, latency_seconds, 100)
     assert window.request_count == expected_count
+
+
+@pytest.mark.parametrize(("mbit", "expected_count"), [(30, 4), (4, 2)])
+def test_distant_upload_keeps_four_requests_unless_its_link_is_slow(mbit, expected_count):
+    window = DeliveryWindow(DeliveryPath(0.25), [LLM_CHUNK_COUNT], MAX_DELIVERY_CHUNK_COUNT)
+    for _ in range(12):
+        chunk_count = window.range_length * window.request_count
+        window.record_reply(
+            window.range_length, chunk_count, 1 + compute_link_seconds(chunk_count, mbit), 200
+        )
+    assert window.request_count == expected_count
+
+
+@pytest.mark.parametrize(("mbit", "min_length", "max_length"), [(100, 20, 20), (4, 1, 4)])
+def test_next_upload_starts_with_the_window_of_the_previous_one(mbit, min_length, max_length):
+    (shard := Shard(mbit, 0.25)).upload_files(LLM_CHUNK_COUNT)
+    shard.upload_files(LLM_CHUNK_COUNT)
+    assert min_length <= len(shard.requests[0][2]) <= max_length
+    assert shard.max_window_chunk_count <= LLM_CHUNK_COUNT / 4 + MAX_TRIAL_LENGTH
+
+
+def test_upload_whose_link_has_become_slow_sends_one_copy():
+    (shard := Shard(1000, 0.25)).upload_files(LLM_CHUNK_COUNT)
+    shard.mbit = 4
+    assert shard.upload_files(LLM_CHUNK_COUNT) < 1.1 * compute_link_seconds(LLM_CHUNK_COUNT, 4)
+    assert shard.count_sent_chunks() <= LLM_CHUNK_COUNT + 1
+
+
+@pytest.mark.parametrize(("has_other_reply", "expected_url"), [(True, "a"), (False, "b")])
+def test_repeated_range_moves_the_upload_only_from_a_replica_that_is_silent(has_other_reply, expected_url):
+    race = ReplicaRace(URLS, 0.25, 0)
+    lost, other = race.start_request(20, 0), race.start_request(20, 0)
+    for url, send_time in (("a", 0), ("b", 2)):
+        lost.url, lost.monitor.read_progress = url, lambda time=send_time: RequestProgress(time, 0.1)
+        race.read_progress(send_time + 0.1)
+    if has_other_reply:
+        race.record_reply(other, 3)
+    race.record_reply(lost, 5)
+    assert (race.get_preferred_url(), lost.is_repeated, other.is_repeated) == (expected_url, True, False)

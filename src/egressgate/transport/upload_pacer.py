@@ -1,0 +1,94 @@
+"""Keeps an upload from overflowing a link's queue. journal/upload-pacing.md has the figures.
+
+BBR ignores loss, so a fleet's burst makes each site send a sixth of its bytes twice. While a connection has
+both retransmissions and a queue, it therefore sends below its delivery rate. Neither alone shows congestion:
+a link may lose packets at random, and jitter looks like a queue.
+
+A short upload on a distant path has no time to repair a loss. It `avoids_queue`: a long one alone slows it.
+"""
+
+import asyncio
+import collections
+import math
+import socket
+
+from egressgate.transport.sockets import (
+    UNLIMITED_BYTES_PER_SECOND,
+    TransferState,
+    limit_pacing_rate,
+    read_transfer_state,
+)
+from egressgate.transport.timing import (
+    MAX_JITTER_SECONDS,
+    MAX_QUEUE_DELAY_SECONDS,
+    PACING_INTERVAL_SECONDS,
+    STALE_RATE_SECONDS,
+)
+
+# Of the delivery rate, during a congestion; of the limit, in each interval without one.
+DECREASE_FACTOR, INCREASE_FACTOR = 0.9, 1.1
+MAX_LOST_FRACTION = 0.02  # Of the bytes that were sent during the samples.
+# Other traffic may keep a queue full, and would otherwise take the whole link.
+MIN_LIMIT_BYTES_PER_SECOND = 250e3
+_SAMPLE_COUNT = 4
+
+
+class PacingLimit:
+    """Pure: the caller reads the connection's state in each `PACING_INTERVAL_SECONDS`."""
+
+    def __init__(self) -> None:
+        self.bytes_per_second: float = UNLIMITED_BYTES_PER_SECOND
+        self._max_lossless_delay_seconds = math.inf
+        self._samples: collections.deque[tuple[float, TransferState]] = collections.deque(
+            maxlen=_SAMPLE_COUNT
+        )
+
+    def start_request(self, now: float, *, avoids_queue: bool) -> None:
+        """The pause before a request says nothing about the rate. After a long one, the limit is stale."""
+        if self._samples and now >= self._samples[-1][0] + STALE_RATE_SECONDS:
+            self.bytes_per_second = UNLIMITED_BYTES_PER_SECOND
+        self._samples.clear()
+        self._max_lossless_delay_seconds = MAX_JITTER_SECONDS if avoids_queue else math.inf
+
+    def record_state(self, state: TransferState, now: float) -> None:
+        self._samples.append((now, state))
+        start_time, start = self._samples[0]
+        if now <= start_time:
+            return
+        lost_bytes = state.retransmitted_bytes - start.retransmitted_bytes
+        has_loss = lost_bytes > MAX_LOST_FRACTION * (state.sent_bytes - start.sent_bytes)
+        max_delay_seconds = MAX_QUEUE_DELAY_SECONDS if has_loss else self._max_lossless_delay_seconds
+        if state.round_trip_seconds > state.min_round_trip_seconds + max_delay_seconds:
+            # `acknowledged_bytes` jumps after a retransmission, and the burst at that rate would be lost too.
+            # The kernel's rate covers a whole round trip, so it lags behind a slow start.
+            rate = (state.delivered_bytes - start.delivered_bytes) / (now - start_time)
+            rate = max(rate, state.delivery_rate)
+            self.bytes_per_second = max(DECREASE_FACTOR * rate, MIN_LIMIT_BYTES_PER_SECOND)
+        else:
+            self.bytes_per_second = min(INCREASE_FACTOR * self.bytes_per_second, UNLIMITED_BYTES_PER_SECOND)
+
+
+class UploadPacer:
+    """Applies one `PacingLimit` to the large requests of a connection."""
+
+    def __init__(self, tcp_socket: socket.socket) -> None:
+        self._socket = tcp_socket
+        self._limit = PacingLimit()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def start_pacing(self, *, avoids_queue: bool) -> None:
+        self._limit.start_request(asyncio.get_running_loop().time(), avoids_queue=avoids_queue)
+        self._update_limit()
+
+    def stop_pacing(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+            limit_pacing_rate(self._socket, UNLIMITED_BYTES_PER_SECOND)
+
+    def _update_limit(self) -> None:
+        loop = asyncio.get_running_loop()
+        if (state := read_transfer_state(self._socket)).has_unacknowledged_data:
+            self._limit.record_state(state, loop.time())
+        limit_pacing_rate(self._socket, self._limit.bytes_per_second)
+        self._timer = loop.call_later(PACING_INTERVAL_SECONDS, self._update_limit)
