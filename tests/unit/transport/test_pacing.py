@@ -180,14 +180,23 @@ def test_only_a_short_upload_on_a_distant_path_avoids_a_queue(
     assert {call.kwargs["avoids_queue"] for call in start_pacing.call_args_list} == {avoids_queue}
 
 
-@pytest.mark.parametrize("avoids_queue", [False, True])
-def test_jitter_without_a_queue_does_not_limit_an_upload(avoids_queue: bool) -> None:
+@pytest.mark.parametrize(
+    ("avoids_queue", "jitter_factor"),
+    [
+        (False, 1),
+        (False, 4),
+        (True, 1),
+        pytest.param(True, 4, marks=pytest.mark.xfail(strict=True, reason="it takes the jitter for a queue")),
+    ],
+)
+def test_jitter_without_a_queue_does_not_limit_an_upload(avoids_queue: bool, jitter_factor: int) -> None:
     limit, bytes_per_second = upload_pacer.PacingLimit(), 10e6
     limit.start_request(0, avoids_queue=avoids_queue)
     delivered_bytes = 0.0
     for index, round_trip_seconds in enumerate([0.06, 0.09, 0.04, 0.08] * 10):
         limit.record_state(
-            build_state(delivered_bytes, round_trip_seconds - 0.02), index * PACING_INTERVAL_SECONDS
+            build_state(delivered_bytes, jitter_factor * (round_trip_seconds - 0.02)),
+            index * PACING_INTERVAL_SECONDS,
         )
         delivered_bytes += min(bytes_per_second, limit.bytes_per_second) * PACING_INTERVAL_SECONDS
     assert limit.bytes_per_second > bytes_per_second / 2
