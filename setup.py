@@ -27,7 +27,7 @@ setup(
         Extension(
             "egressgate.privacy._sampler",
             ["src/egressgate/privacy/_sampler.c"],
-            depends=["src/egressgate/privacy/_sampler_vaes.h"],
+            depends=["src/egressgate/privacy/_sampler_avx2.h", "src/egressgate/privacy/_sampler_vaes.h"],
             extra_compile_args=["-O3", "-Wextra"],
         ),
         Extension(

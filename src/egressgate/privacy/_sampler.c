@@ -80,12 +80,20 @@ MULTIVERSIONED static void decide_group(Parameters parameters, const char *restr
     }
 }
 
+#ifdef __x86_64__
+#include "_sampler_avx2.h"
+#endif
+
 /* Returns the number of decided proposals. It stops at the first undecided one, or when `output` is full. */
 static size_t decide_proposals(Parameters parameters, const char *proposals, size_t proposal_count, char *output,
                                size_t max_sample_count, size_t *sample_count) {
     uint64_t values[GROUP_PROPOSAL_COUNT];
     uint32_t decisions[GROUP_PROPOSAL_COUNT];
     size_t decided_count = 0, accepted_count = 0, group_size, index;
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx2"))
+        decided_count = decide_groups_avx2(parameters, proposals, proposal_count, output, max_sample_count, &accepted_count);
+#endif
     do {
         group_size = Py_MIN(proposal_count - decided_count, max_sample_count - accepted_count);
         group_size = Py_MIN(group_size, GROUP_PROPOSAL_COUNT);

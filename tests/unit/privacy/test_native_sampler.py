@@ -272,9 +272,8 @@ def test_noise_never_changes_between_versions() -> None:
     assert digest.hexdigest() == "1042fed9eb23dd1dc2b4ce20e350f966f1610ba8a2d17b21f7869ce583b7a609"
 
 
-@pytest.mark.skipif(not HAS_VAES_KERNEL, reason="this processor lacks AVX-512 or VAES")
-@pytest.mark.parametrize("sigma", SIGMAS)
-def test_both_kernels_decide_rare_proposals_alike(estimates: ctypes.CDLL, sigma: int) -> None:
+def decide_rare_proposals(decide, sigma: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return proposals that depend only on `sigma`, with the values and decisions of `decide`."""
     distribution, generator = build_distribution(sigma), np.random.default_rng(sigma)
     parameters = np.array([distribution.offset_bit_count, distribution.scale, distribution.bias], np.uint32)
     proposals = generator.integers(0, 2**32, (2**18, 3), np.uint32)
@@ -282,12 +281,34 @@ def test_both_kernels_decide_rare_proposals_alike(estimates: ctypes.CDLL, sigma:
     geometric = (proposals[:, 2] >> 8 | 1) << generator.integers(0, 25, len(proposals), np.uint32)
     uniform = proposals[:, 0] >> 12 >> generator.integers(0, 21, len(proposals), np.uint32)
     proposals[:, 1], proposals[:, 2] = proposals[:, 1] % 2**20 | uniform << 20, geometric << 8 | uniform >> 12
-    results = []
-    for decide in (estimates.decide_scalar, estimates.decide_vaes):
-        values, decisions = np.empty(len(proposals), np.int64), np.empty(len(proposals), np.uint32)
-        decide(parameters.ctypes, proposals.ctypes, len(proposals), values.ctypes, decisions.ctypes)
-        results.append(np.stack([values, decisions]))
+    values, decisions = np.empty(len(proposals), np.int64), np.empty(len(proposals), np.uint32)
+    decide(parameters.ctypes, proposals.ctypes, len(proposals), values.ctypes, decisions.ctypes)
+    return proposals, values, decisions
+
+
+@pytest.mark.skipif(not HAS_VAES_KERNEL, reason="this processor lacks AVX-512 or VAES")
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_both_kernels_decide_rare_proposals_alike(estimates: ctypes.CDLL, sigma: int) -> None:
+    results = [
+        np.stack(decide_rare_proposals(decide, sigma)[1:])
+        for decide in (estimates.decide_scalar, estimates.decide_vaes)
+    ]
     assert np.array_equal(*results) and set(results[0][1]) == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_selection_follows_the_scalar_decisions_of_rare_proposals(estimates: ctypes.CDLL, sigma: int) -> None:
+    """With AVX2, another kernel selects from each group of eight decided proposals."""
+    distribution = build_distribution(sigma)
+    parameters = distribution.offset_bit_count, distribution.scale, distribution.bias
+    proposals, values, decisions = decide_rare_proposals(estimates.decide_scalar, sigma)
+    decided, expected, output = proposals[decisions < 2], values[decisions == 1], np.empty_like(values)
+    assert select_samples(decided.data.cast("B"), output, *parameters) == (len(decided), len(expected))
+    assert np.array_equal(output[: len(expected)], expected)
+    for index, undecided in enumerate(proposals[decisions >= 2][:2000]):
+        group = decided[:16].copy()
+        group[index % 16] = undecided
+        assert select_samples(group.data.cast("B"), output, *parameters)[0] == index % 16
 
 
 @pytest.mark.parametrize(
