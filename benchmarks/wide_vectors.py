@@ -3,8 +3,9 @@
 Usage: python -m benchmarks.wide_vectors [--units N] [--values N] [--dtype float16] [--format parquet]
 
 With --rows-per-unit, each unit's rows are in random parts. The two programs run alternately, each in a fresh
-process, and their totals must agree. The reference hashes nothing, so the manifest's SHA-256 is also timed
-alone, and subtracted. Pin the command to four cores, as with `taskset -c 0-3`. The default day has
+process. The totals must equal those of an untimed reference that adds the squares in the kernel's order.
+The reference hashes nothing, so the manifest's SHA-256 is also timed alone, and subtracted.
+Pin the command to four cores, as with `taskset -c 0-3`. The default day has
 2.4 GB, and is written to TMPDIR. Each --writer uses its default options, and must be installed.
 """
 
@@ -37,6 +38,7 @@ from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.writing.tensor_cells import TensorValues
 
 WINDOW = datetime.date(2027, 1, 3)
+LANE_COUNT = 8  # As in native/clip.h.
 
 
 class Run(NamedTuple):
@@ -120,7 +122,18 @@ def read_rows(path: Path, arguments: argparse.Namespace) -> Iterator[NDArray[Any
             yield from batch["gradient"].values.to_numpy().reshape(len(batch), -1)
 
 
-def run_reference(day: Path, arguments: argparse.Namespace) -> bytes:
+def sum_squares_in_lanes(vector: NDArray[np.float64]) -> float:
+    """Add in the kernel's order. With another, the norm's last digits differ, and so do a few grid values."""
+    squares, end = vector * vector, len(vector) - len(vector) % LANE_COUNT
+    lanes = np.add.reduce(squares[:end].reshape(-1, LANE_COUNT))
+    return float(np.cumsum([*squares[end:], *lanes])[-1])
+
+
+def run_reference(
+    day: Path,
+    arguments: argparse.Namespace,
+    sum_squares: Callable[[NDArray[np.float64]], float] = lambda vector: vector @ vector,
+) -> bytes:
     """It is told each row's unit and the offsets in a part, and has no memory limit."""
     rows = (
         row for path in sorted(day.glob("_tables/gradients/[0-9]*")) for row in read_rows(path, arguments)
@@ -140,7 +153,7 @@ def run_reference(day: Path, arguments: argparse.Namespace) -> bytes:
         if row_counts[unit] < arguments.rows_per_unit:
             sums[unit] = vector
             continue
-        vector *= 2**30 / max(1, np.sqrt(vector @ vector))
+        vector *= 2**30 / max(1, np.sqrt(sum_squares(vector)))
         np.copyto(grid, vector, "unsafe")
         free_buffers.append(vector)
         while np.einsum("i,i", grid, grid) > 2**60:
@@ -179,13 +192,6 @@ def run_in_process(program: Program, day: Path, arguments: argparse.Namespace) -
         return executor.submit(measure_program, program, day, arguments).result()
 
 
-def check_totals(payload: bytes, expected_payload: bytes, unit_count: int) -> None:
-    """NumPy adds the squares in another order, so about one in a billion values is truncated differently."""
-    errors = np.abs(np.frombuffer(payload, np.int64) - np.frombuffer(expected_payload, np.int64))
-    if errors.max() > 2 or errors.sum() > 2 + 1e-7 * unit_count * len(errors):
-        raise ValueError("the releaser's totals differ from those of the reference")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--units", type=int, default=2000)
@@ -203,10 +209,12 @@ def main() -> None:
     runs: dict[str, list[Run]] = {name: [] for name in programs}
     with tempfile.TemporaryDirectory() as directory:
         run_in_process(write_day, day := Path(directory, str(WINDOW)), arguments)
+        expected = run_reference(day, arguments, sum_squares_in_lanes)
         for _ in range(arguments.repeats):
             for name, program in programs.items():
                 runs[name].append(run_in_process(program, day, arguments))
-            check_totals(runs["releaser"][-1].payload, runs["NumPy"][-1].payload, arguments.units)
+            if runs["releaser"][-1].payload != expected:
+                raise ValueError("the releaser's totals differ from those of the reference")
     medians = {}
     for name, own_runs in runs.items():
         times, cpu_times, peaks, _ = zip(*own_runs, strict=True)
