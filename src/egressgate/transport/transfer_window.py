@@ -33,6 +33,8 @@ MAX_REQUEST_COUNT = 32
 MAX_WINDOW_CHUNK_COUNT = 256
 # A first delivery starts with this many. They take 10.5 s at 1 Mbit/s, within a proxy's timeout of 15 s.
 INITIAL_DELIVERY_CHUNK_COUNT = 10
+# A later one starts with up to this many. They take 21 s if the link has meanwhile fallen to 4 Mbit/s.
+MAX_INITIAL_CHUNK_COUNT = 80
 # With its other fields, such a range fits nginx's default body limit.
 PROXY_RANGE_LENGTH = MAX_CHUNK_REQUEST_BYTES // CHUNK_SIZE_BYTES - 1
 # On a near path, a further connection needs ranges of this length. Each request costs the shard CPU time.
@@ -205,7 +207,7 @@ class DeliveryWindow(TransferWindow):
         self._first_request_count = connection_count = path.count_connections(total_count)
         self.request_count = self._min_request_count = max(connection_count, INITIAL_REQUEST_COUNT)
         self._distant_request_count = connection_count if path.is_distant() else 0
-        initial_count = min(path.initial_chunk_count, self._max_chunk_count)
+        initial_count = min(path.initial_chunk_count, self._max_chunk_count, MAX_INITIAL_CHUNK_COUNT)
         self.range_length = min(initial_count // connection_count, self._max_range_length)
         self._full_chunk_count = 0  # In flight while chunks were unsent. The last ranges understate the rate.
 

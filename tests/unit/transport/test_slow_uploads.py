@@ -200,10 +200,11 @@ def test_next_upload_starts_with_the_window_of_the_previous_one(mbit, min_length
 
 
 def test_upload_whose_link_has_become_slow_sends_one_copy():
-    (shard := Shard(1000, 0.25)).upload_files(LLM_CHUNK_COUNT)
+    (shard := Shard(1000, 0.25)).upload_files(chunk_count := 3 * LLM_CHUNK_COUNT)
     shard.mbit = 4
-    assert shard.upload_files(LLM_CHUNK_COUNT) < 1.1 * compute_link_seconds(LLM_CHUNK_COUNT, 4)
-    assert shard.count_sent_chunks() <= LLM_CHUNK_COUNT + 1
+    assert shard.upload_files(chunk_count) < 1.1 * compute_link_seconds(chunk_count, 4)
+    assert shard.count_sent_chunks() <= chunk_count + 1
+    assert shard.max_request_seconds < MAX_CALL_SECONDS / 2
 
 
 @pytest.mark.parametrize(("has_other_reply", "expected_url"), [(True, "a"), (False, "b")])
