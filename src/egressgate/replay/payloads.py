@@ -11,9 +11,7 @@ from egressgate.releaser.packed_totals import PackedTotals, QueryTotals, unpack_
 from egressgate.releaser.sources.checksums import count_hashing_threads
 
 
-def matches_entry(entry: ReleaseEntry, query: Query, totals: QueryTotals, seed: bytes) -> bool:
-    """The vendor checks only the chunks' digests of a file, so its whole digest would not suffice."""
-
+def compute_payload(query: Query, totals: QueryTotals, grid_sigma: int, seed: bytes) -> memoryview:
     def add_block(index: int) -> None:
         start = index * TOTALS_BLOCK_SIZE_BYTES
         end = min(start + TOTALS_BLOCK_SIZE_BYTES, len(totals))
@@ -23,10 +21,16 @@ def matches_entry(entry: ReleaseEntry, query: Query, totals: QueryTotals, seed: 
             block = memoryview(totals)[start:end]
         payload.add_block(index, block)
 
-    payload = NoisedPayload(bind_seed(seed), query.size, entry.grid_sigma, query.payload_encoding)
+    payload = NoisedPayload(bind_seed(seed), query.size, grid_sigma, query.payload_encoding)
     with ThreadPoolExecutor(count_hashing_threads()) as executor:
         list(executor.map(add_block, range(-(-len(totals) // TOTALS_BLOCK_SIZE_BYTES))))
-        content = payload.get_content()
+    return payload.get_content()
+
+
+def matches_entry(entry: ReleaseEntry, query: Query, totals: QueryTotals, seed: bytes) -> bool:
+    """The vendor checks only the chunks' digests of a file, so its whole digest would not suffice."""
+    content = compute_payload(query, totals, entry.grid_sigma, seed)
+    with ThreadPoolExecutor(1) as executor:
         digest = executor.submit(hashlib.sha256, content)
         if (file := entry.payload_file) is not None and (
             file.size_bytes != len(content) or file.chunk_digests != compute_chunk_digests(content)
