@@ -20,7 +20,7 @@ from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, ReleaseClient, compute_totals, release_outcomes, seal_outcomes
 from egressgate.replay import replay_releases
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.object_store import ENVIRONMENT, serve_object_store
+from tests.support.object_store import ENVIRONMENT, StoreResponse, serve_object_store
 from tests.support.releaser import run_releaser
 from tests.support.replay import enable_replay
 
@@ -183,6 +183,8 @@ def test_copy_in_another_directory_or_an_object_store_is_identical(site, tmp_pat
     with serve_object_store(tmp_path) as url_template:
         site.release_day(url := url_template.format("bucket/days"), window)
         assert site.get_statuses(url, window) == IDENTICAL
+    with serve_object_store(tmp_path, lambda _: StoreResponse(503)) as url_template:
+        site.run_replay(url_template.format("bucket/days"), "--window", window, expected_exit_code=75)
     shutil.copytree(tmp_path / f"bucket/days/{window}", copy := tmp_path / "env=archive/copy")
     with mock.patch("os.sched_getaffinity", return_value={0}):
         assert site.get_statuses(copy, window) == IDENTICAL
@@ -287,4 +289,19 @@ def test_records_survive_an_erasure_and_a_backup_but_not_a_refill(create_cluster
     cluster.run_as("owner", "gate", "recover")
     assert site.get_statuses(days, first_window) == IDENTICAL
     report = site.replay_days(days, second_window)
+    assert (report.exit_code, {row.status for row in report.releases}) == (75, {"no-record"})
+
+
+def test_successor_keeps_the_key_and_has_no_record_of_lost_entries(create_cluster, tmp_path):
+    site = ReplaySite(cluster := create_cluster(plan=PLAN), tmp_path)
+    enable_replay(cluster, site.key_file)
+    write_day(tmp_path / "days", window := site.choose_window())
+    site.release_day(tmp_path / "days", window)
+    public_key = cluster.run_as("owner", "policy", "show")["replay_key"]
+    cluster.run_as("auditor", "audit")
+    cluster.erase_disks(*(names := cluster.list_members("site-0000-gate") + cluster.list_members("shard-0")))
+    cluster.start_nodes(names)
+    assert cluster.run_as("owner", "gate", "recover")["successor"]
+    assert cluster.run_as("owner", "policy", "show")["replay_key"] == public_key
+    report = site.replay_days(tmp_path / "days", window)
     assert (report.exit_code, {row.status for row in report.releases}) == (75, {"no-record"})

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
 from itertools import chain, count, islice
 
 import msgspec
@@ -37,7 +38,11 @@ from egressgate.releaser.schema_checks import (
     list_omitted_tensors,
     list_unknown_tables,
 )
-from egressgate.releaser.sources.checksums import count_hashing_threads, verify_while_reading
+from egressgate.releaser.sources.checksums import (
+    count_hashing_threads,
+    hash_while_reading,
+    verify_while_reading,
+)
 from egressgate.releaser.sources.copies import check_copy_names, find_copies, group_copy_names
 from egressgate.releaser.sources.day_tables import describe_table, split_files_by_table
 from egressgate.releaser.sources.files import (
@@ -191,70 +196,68 @@ def compute_file_totals(
         if options.unit_register is None or not row_tables
         else load_register(options.unit_register, layout, causes, cancellation)
     )
-    totals_by_table = {
-        table: _compute_table_totals(
-            _encode_table_plan(encoded_plan, table),
-            table_files,
-            [query.name for query in layout.queries if query.table == table],
-            thread_count,
-            cancellation,
-            options,
-            register,
-            causes,
-            select_rows,
-        )
-        if table in row_tables
-        else read_summed_table(
-            plan,
-            [query for query in layout.queries if query.table == table],
-            table_files,
-            options,
-            causes,
-            cancellation,
-        )
-        for table, table_files in files_by_table.items()
-    }
+    described_tables = {} if is_replay_enabled is None else files_by_table
+    describe = partial(
+        _describe_readings, encoded_plan, described_tables, options, register, bool(is_replay_enabled)
+    )
+    with hash_while_reading(describe, cancellation) as readings:
+        totals_by_table = {
+            table: _compute_table_totals(
+                _encode_table_plan(encoded_plan, table),
+                table_files,
+                [query.name for query in layout.queries if query.table == table],
+                thread_count,
+                cancellation,
+                options,
+                register,
+                causes,
+                select_rows,
+            )
+            if table in row_tables
+            else read_summed_table(
+                plan,
+                [query for query in layout.queries if query.table == table],
+                table_files,
+                options,
+                causes,
+                cancellation,
+            )
+            for table, table_files in files_by_table.items()
+        }
     # The readers have reported any damaged schema by now.
     if options.is_unattended and not options.has_ambiguous_rows:
         check_vector_types(files, whole_plan, row_queries, options.has_valid_rows)
     totals = _merge_totals(totals_by_table, plan, layout.queries, files, options, causes)
-    if is_replay_enabled is None:
-        return totals
-    readings = {
-        table or "": _describe_reading(
-            encoded_plan, table, table_files, options, register, is_replay_enabled, cancellation
-        )
-        for table, table_files in files_by_table.items()
-    }
-    return replace(totals, readings=readings)
+    return replace(totals, readings=readings.result())
 
 
-def _describe_reading(
+def _describe_readings(
     encoded_plan: bytes,
-    table: str | None,
-    files: FileListing,
+    files_by_table: dict[str | None, FileListing],
     options: ReadOptions,
     register: UnitRegister | None,
     hashes_files: bool,
-    cancellation: threading.Event | None,
-) -> TableReading:
-    summed_tables = options.summed_tables if options.is_summed(table) else None
-    read_files = [file for file in files if not summed_tables or file.format == "egsum"]
-    column_names = compile_layout(_encode_table_plan(encoded_plan, table), frozenset(), options).column_names
-    return TableReading(
-        kernel_version=KERNEL_VERSION,
-        settings=ReadingSettings.from_options(options),
-        files_sha256=compute_listing_digest(
-            read_files,
-            files.checksums,
-            () if summed_tables else column_names,
-            cancellation,
-            hashes_files=hashes_files,
-        ),
-        has_register=options.unit_register is not None,
-        register_sha256=register.sha256 if register and not summed_tables else None,
-        accumulator_key=summed_tables.accumulator_key if summed_tables else None,
-    )
+    cancellation: threading.Event,
+) -> dict[str, TableReading]:
+    readings = {}
+    for table, files in files_by_table.items():
+        summed_tables = options.summed_tables if options.is_summed(table) else None
+        layout = compile_layout(_encode_table_plan(encoded_plan, table), frozenset(), options)
+        readings[table or ""] = TableReading(
+            kernel_version=KERNEL_VERSION,
+            settings=ReadingSettings.from_options(options),
+            files_sha256=compute_listing_digest(
+                [file for file in files if not summed_tables or file.format == "egsum"],
+                files.checksums,
+                () if summed_tables else layout.column_names,
+                cancellation,
+                hashes_files=hashes_files,
+            ),
+            has_register=options.unit_register is not None,
+            register_sha256=register.sha256 if register and not summed_tables else None,
+            accumulator_key=summed_tables.accumulator_key if summed_tables else None,
+        )
+    return readings
 
 
 def _encode_table_plan(encoded_plan: bytes, table: str | None) -> bytes:

@@ -8,7 +8,8 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.download_log import DownloadLog
@@ -24,6 +25,8 @@ _READ_AHEAD_BLOCK_COUNT = 32  # The files share them in proportion to their size
 _MIN_PARALLEL_SIZE_BYTES = 2**16  # For smaller local files, threads mostly wait for the GIL.
 _CANCELLATION_POLL_SECONDS = 0.1
 _MAX_LOCAL_THREAD_COUNT = 8  # Each hashes about 1.5 GB/s.
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(slots=True)
@@ -115,18 +118,24 @@ def verify_while_reading(
     def is_concurrent(checksum: Checksum) -> bool:
         return checksum.store.is_local and checksum.progress is None
 
+    with hash_while_reading(partial(verify_checksums, list(filter(is_concurrent, checksums))), cancellation):
+        yield
+        verify_checksums([each for each in checksums if not is_concurrent(each)], cancellation)
+
+
+@contextmanager
+def hash_while_reading(
+    hash_files: Callable[[threading.Event], _Result], cancellation: threading.Event | None
+) -> Iterator[Future[_Result]]:
+    """Run `hash_files` beside the block, and wait for it afterwards. Its argument is its own cancellation."""
     check_cancellation(cancellation)
     has_ended = threading.Event()
     with ThreadPoolExecutor(1, "checksums") as executor:
         try:
-            verification = executor.submit(
-                verify_checksums, list(filter(is_concurrent, checksums)), has_ended
-            )
-            yield
-            verify_checksums([each for each in checksums if not is_concurrent(each)], cancellation)
-            while not wait([verification], _CANCELLATION_POLL_SECONDS).done:
+            yield (task := executor.submit(hash_files, has_ended))
+            while not wait([task], _CANCELLATION_POLL_SECONDS).done:
                 check_cancellation(cancellation)
-            verification.result()
+            task.result()
         finally:
             has_ended.set()
 

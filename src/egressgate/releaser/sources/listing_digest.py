@@ -21,7 +21,7 @@ def compute_listing_digest(
     *,
     hashes_files: bool = True,
 ) -> str | None:
-    """The pass has verified `checksums`. Other files are read again; without `hashes_files`, return None.
+    """The pass must verify `checksums`. Other files are read again; without `hashes_files`, return None.
 
     Of a file's Hive partitions, only those in `column_names` count.
     """
