@@ -15,12 +15,13 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
-from egressgate.errors import InputError, NotFoundError
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, ReleaseClient, compute_totals, release_outcomes, seal_outcomes
+from egressgate.releaser.stores.store import StoreOutageError
 from egressgate.replay import replay_releases
 from tests.support.cluster import TODAY, run_cli, wait_until
-from tests.support.object_store import ENVIRONMENT, StoreResponse, serve_object_store
+from tests.support.object_store import ENVIRONMENT, serve_object_store
 from tests.support.releaser import run_releaser
 from tests.support.replay import enable_replay
 
@@ -183,8 +184,11 @@ def test_copy_in_another_directory_or_an_object_store_is_identical(site, tmp_pat
     with serve_object_store(tmp_path) as url_template:
         site.release_day(url := url_template.format("bucket/days"), window)
         assert site.get_statuses(url, window) == IDENTICAL
-    with serve_object_store(tmp_path, lambda _: StoreResponse(503)) as url_template:
-        site.run_replay(url_template.format("bucket/days"), "--window", window, expected_exit_code=75)
+        with (
+            mock.patch("egressgate.replay.tables.find_outcome_files", side_effect=StoreOutageError("503")),
+            pytest.raises(UnavailableError),
+        ):
+            site.replay_days(url, window)
     shutil.copytree(tmp_path / f"bucket/days/{window}", copy := tmp_path / "env=archive/copy")
     with mock.patch("os.sched_getaffinity", return_value={0}):
         assert site.get_statuses(copy, window) == IDENTICAL
@@ -247,8 +251,13 @@ def test_scheduled_day_is_replayed_with_the_rows_that_it_skipped(site, tmp_path)
         wait_until(lambda: releaser.list_messages(f"window {window} is logged"))
     assert releaser.list_messages(f"window {window}: ambiguous_unit")
     assert site.get_statuses(tmp_path, window) == IDENTICAL
-    assert site.get_statuses([tmp_path / str(window)], window) == IDENTICAL
+    for outcomes in (day := tmp_path / str(window), [day]):
+        assert site.get_statuses(outcomes, window) == IDENTICAL
     assert set(site.get_statuses(tmp_path / "absent", window).values()) == {"other-input"}
+    (tmp_path / "notes.txt").write_text("`releaser serve` ignores this file.")
+    assert site.get_statuses(tmp_path, window) == IDENTICAL
+    day.rename(tmp_path / str(TODAY))
+    assert all("has other days" in row.reason for row in site.replay_days(tmp_path, window).releases)
 
 
 def test_bad_arguments_are_refused(site, tmp_path):

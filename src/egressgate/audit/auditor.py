@@ -117,7 +117,7 @@ class Auditor:
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._gate_findings = GateFindings(self._store)
         self._payloads = PayloadReader(self._site, self._peers, config.gate_urls)
-        self.replays = ReplayRecordReader(self._site, self._store, self._peers, config.gate_urls)
+        self.replays = ReplayRecordReader(self._site, self._store, self._peers, config)
         self._proposals = ProposalReader(
             site, self._peers, self._model.client, lambda: self._model.history.chain
         )

@@ -254,9 +254,12 @@ def _list_erasure_answers(report: AuditReport, has_all_rows: bool) -> list[tuple
 def _list_replay_answers(
     report: AuditReport, releases: list[ReleaseRow], has_all_rows: bool
 ) -> list[tuple[str, str]]:
-    if not (lines := replay_rows.describe_key_changes(report)):
+    if not (changes := replay_rows.list_key_changes(report)):
         return []
-    lines = [replay_rows.describe_replay_counts(releases), *(lines if has_all_rows else lines[-1:])]
+    lines = [replay_rows.describe_replay_counts(releases)]
+    for change in changes if has_all_rows else changes[-1:]:
+        date = f"{change.logged_at.date()}, " if change.logged_at else ""
+        lines.append(f"{date}index {change.index}: {change.description}.")
     if has_all_rows:
         days = replay_rows.list_replayed_days(report, releases)
         lines += (f"window {day.window}, index {day.indexes}: {day.status}" for day in reversed(days))

@@ -12,7 +12,7 @@ from nacl.public import PrivateKey
 
 from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor, open_auditor
 from egressgate.audit.findings import Finding
-from egressgate.audit.reports.report import AuditReport, ReleaseRow, ReplayResult
+from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.audit.sources.replay_records import Position
 from egressgate.errors import FormatError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
@@ -184,15 +184,14 @@ def _open_record(
 
 def _store_verdicts(auditor: Auditor, verdicts: Mapping[Position, Verdict]) -> None:
     """A replay with other files, or after the loss of a record, does not erase what an earlier one proved."""
-    now = datetime.datetime.now(datetime.UTC).replace(microsecond=0)
     for is_conclusive in (False, True):
-        results = {
-            position: ReplayResult(verdict.status, now)
+        statuses = {
+            position: verdict.status
             for position, verdict in verdicts.items()
             if verdict.is_conclusive == is_conclusive
         }
-        if results:
-            auditor.replays.store_results(results, replaces_earlier=is_conclusive)
+        if statuses:
+            auditor.replays.store_results(statuses, replaces_earlier=is_conclusive)
 
 
 def _build_report(

@@ -2,7 +2,11 @@
 
 import asyncio
 import datetime
+import os
+import posixpath
+import re
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -23,14 +27,16 @@ from egressgate.releaser.sources.files import (
     find_outcome_files,
     list_outcome_files,
 )
-from egressgate.releaser.sources.lookups import create_lookups, select_day_directory
+from egressgate.releaser.sources.lookups import Lookup, create_lookups
 from egressgate.releaser.stores.client_calls import ClientCalls
-from egressgate.releaser.stores.store import RetryableStoreError, make_outages_retryable
+from egressgate.releaser.stores.marker import MARKER_FILE_NAME
+from egressgate.releaser.stores.store import RetryableStoreError, convert_file_errors, make_outages_retryable
 from egressgate.releaser.totals import RowSelector, compute_totals_in_thread
 from egressgate.replay.payloads import matches_entry
 from egressgate.replay.site_inputs import SiteInputs
 from egressgate.replay.units import create_row_selector, encode_unit, has_summed_unit
 
+_DAY_NAME_PATTERN = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
 _NO_INPUT_REASON = "its record names no input files, as after submit_totals"
 
 
@@ -117,16 +123,31 @@ class TableReplay:
     def _list_files(self, outcomes: Outcomes, options: ReadOptions, calls: ClientCalls) -> FileListing:
         """List them as the releaser did. `releaser serve` accepts names that `release` refuses."""
         summed_names = {*options.summed_table_names, *(self.inputs.options or options).summed_table_names}
-        if not (options.is_unattended and isinstance(outcomes, str | Path)):
-            return find_outcome_files(
-                outcomes, calls, window=self.window, allow_partial=True, summed_tables=summed_names
-            )
-        lookup = select_day_directory(create_lookups(outcomes, calls)[0], self.window)
-        files = list_outcome_files(lookup.store, lookup.path, summed_names)
-        if not files.is_completed_day:
-            raise InputError(f"{lookup.name} has no completed day {self.window}")
-        files.window = self.window
-        return files
+        if isinstance(outcomes, str | os.PathLike):
+            [lookup] = create_lookups(outcomes, calls)
+            path = self._find_day_directory(lookup)
+            if options.is_unattended:
+                files = list_outcome_files(lookup.store, path, summed_names)
+                if not files.is_completed_day:
+                    raise InputError(f"{lookup.name} is not a completed day")
+                files.window = self.window
+                return files
+        return find_outcome_files(
+            outcomes, calls, window=self.window, allow_partial=True, summed_tables=summed_names
+        )
+
+    def _find_day_directory(self, lookup: Lookup) -> str:
+        """Refuse a directory that has only other days, without listing their files."""
+        store, path = lookup.store, posixpath.join(lookup.path, str(self.window))
+        with convert_file_errors(lookup.name), suppress(PermissionError):
+            if store.find_file(posixpath.join(lookup.path, MARKER_FILE_NAME)):
+                return lookup.path
+            if store.is_directory(path):
+                return path
+            names = store.list_directory_names(lookup.path) if store.is_directory(lookup.path) else []
+            if names and all(_DAY_NAME_PATTERN.fullmatch(name) for name in names):
+                raise InputError(f"{lookup.name} has other days, but not that of the window")
+        return lookup.path
 
     async def _compute_totals(
         self,

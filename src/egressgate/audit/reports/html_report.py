@@ -49,7 +49,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         is_complete=selection.is_complete(report),
         releases=releases,
         table=build_release_table(report, releases, payloads),
-        replay_key_changes=replay_rows.describe_key_changes(report),
+        replay_key_changes=replay_rows.list_key_changes(report),
         replay_counts=replay_rows.describe_replay_counts(releases),
         replayed_days=replay_rows.list_replayed_days(report, releases),
         status_filters=STATUS_FILTERS,

@@ -7,8 +7,8 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from egressgate.audit.findings import Finding
-from egressgate.audit.reports.formatting import format_change_time, format_count, format_index
-from egressgate.audit.reports.report import AuditReport, ReleaseRow, ReplayResult
+from egressgate.audit.reports.formatting import format_count, format_index
+from egressgate.audit.reports.report import AuditReport, PolicyChange, ReleaseRow, ReplayResult
 
 _LISTED_POSITION_COUNT = 8
 
@@ -29,13 +29,9 @@ def list_replay_warnings(results: Mapping[tuple[int, int], ReplayResult]) -> lis
     return [Finding("replay-different", detail)] if names else []
 
 
-def describe_key_changes(report: AuditReport) -> list[str]:
-    """Return a line for each command that set or removed the replay key. A successor repeats the last."""
-    return [
-        f"{format_change_time(change) or 'At the start'}, index {change.index}: {change.description}"
-        for change in report.policy_changes
-        if change.type == "set-replay-key"
-    ]
+def list_key_changes(report: AuditReport) -> list[PolicyChange]:
+    """Return each command that set or removed the replay key. A successor repeats the last."""
+    return [change for change in report.policy_changes if change.type == "set-replay-key"]
 
 
 def describe_replay_counts(releases: list[ReleaseRow]) -> str:

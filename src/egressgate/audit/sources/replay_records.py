@@ -5,21 +5,24 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from egressgate.api.replay import MAX_RECORD_COUNT, READ_REPLAY_RECORDS, RecordsRequest
-from egressgate.audit.reports.report import ReleaseRow, ReplayResult
+from egressgate.audit.config import AuditorConfig
+from egressgate.audit.reports.report import ReleaseRow, ReplayResult, ReplayStatus, convert_to_datetime
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.site_config import read_time_seconds
 
 Position = tuple[int, int]  # The generation and the index of a release.
 
 
 class ReplayRecordReader:
-    def __init__(self, site: SiteReader, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
+    def __init__(self, site: SiteReader, store: AuditStore, peers: Peers, config: AuditorConfig) -> None:
         self.results: dict[Position, ReplayResult] = {}
         self._site = site
         self._store = store
-        self._client = GroupClient(peers.gate_http, urls)
+        self._client = GroupClient(peers.gate_http, config.gate_urls)
+        self._clock_file = config.clock_file
 
     async def fetch_records(
         self, generation: int, indexes: Sequence[int], timeout_seconds: float
@@ -33,7 +36,9 @@ class ReplayRecordReader:
             records.update((index, data) for index, data in zip(page, reply.records, strict=False) if data)
         return records
 
-    def store_results(self, results: Mapping[Position, ReplayResult], *, replaces_earlier: bool) -> None:
+    def store_results(self, statuses: Mapping[Position, ReplayStatus], *, replaces_earlier: bool) -> None:
+        now = convert_to_datetime(int(read_time_seconds(self._clock_file)))
+        results = {position: ReplayResult(status, now) for position, status in statuses.items()}
         records = [(*position, msgspec.msgpack.encode(result)) for position, result in results.items()]
         self._store.add_records("replay", records, replaces_earlier=replaces_earlier)
         self.results = {**self.results, **results} if replaces_earlier else {**results, **self.results}
