@@ -109,6 +109,7 @@ async def run_site(
             return (await client.send_call(call, CALL_TIMEOUT_SECONDS, route=route)).indexes
 
         async with create_outbound_client(config.outbound) as http:
+            path.avoidance_end_times.clear()  # They would end before the next night.
             history = CallHistory(random.Random(site_index))
             client, url = (
                 ShardClient(http, urls, None, history, fails_fast=True),
