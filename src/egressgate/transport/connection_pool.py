@@ -134,7 +134,7 @@ class ConnectionPool:
     def _start_handshake(
         self, avoided_addresses: Collection[SocketAddress] = (), *, is_upload: bool
     ) -> Handshake:
-        if (count := len(self.connections) + len(self._handshakes)) >= MAX_CONNECTIONS_PER_SERVER:
+        if len(self.connections) + len(self._handshakes) >= MAX_CONNECTIONS_PER_SERVER:
             raise UnavailableError(
                 f"{MAX_CONNECTIONS_PER_SERVER} requests to {self.route.authority} are in progress"
             )
@@ -143,11 +143,15 @@ class ConnectionPool:
             self.route,
             self._end_lost_handshakes,
             avoided_addresses,
-            count if is_upload else 0,
+            self._list_used_addresses if is_upload else list,
         )
         self._handshakes.add(handshake)
         handshake.task.add_done_callback(lambda _: self._finish_handshake(handshake))
         return handshake
+
+    def _list_used_addresses(self) -> list[SocketAddress | None]:
+        addresses = [connection.address for connection in self.connections]
+        return addresses + [handshake.first_address for handshake in self._handshakes]
 
     def _end_lost_handshakes(self) -> None:
         """Otherwise a server that returns would get one handshake and one request for each repeat."""

@@ -80,10 +80,11 @@ class Handshake:
         route: Route,
         on_connect: Callable[[], None],
         avoided_addresses: Collection[SocketAddress] = (),
-        address_index: int = 0,
+        list_used_addresses: Callable[[], Sequence[SocketAddress | None]] = list,
     ) -> None:
-        """Behind a public URL, it starts at `address_index` in its route's order of the addresses."""
-        self._address_index = address_index
+        """Behind a public URL, it starts at the address that is least often in `list_used_addresses()`."""
+        self.first_address: SocketAddress | None = None
+        self._list_used_addresses = list_used_addresses
         self._avoided_addresses = frozenset(avoided_addresses)
         self._on_connect = on_connect
         self._connector = connector
@@ -128,8 +129,9 @@ class Handshake:
             rotation = sum(hop.path_prefix.encode()) if hop.path_prefix else None
             addresses = await self._connector.resolver.resolve_host(hop.host, hop.port, rotation=rotation)
             if rotation is not None:
-                addresses = self._connector.resolver.skip_addresses(addresses, self._address_index)
+                addresses = self._connector.resolver.sort_by_use(addresses, self._list_used_addresses())
             addresses.sort(key=self._avoided_addresses.__contains__)
+            self.first_address = addresses[0]
             self._detector = detector = LossDetector(await self._connect_socket(addresses))
             self._on_connect()
             if len(addresses) == 1:

@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import os
 import socket
+from collections.abc import Sequence
 from typing import Any
 
 from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, MAX_CALL_SECONDS
@@ -65,13 +66,16 @@ class Resolver:
         if has_failed:
             self._failure_times[address] = asyncio.get_running_loop().time()
 
-    def skip_addresses(self, addresses: list[SocketAddress], count: int) -> list[SocketAddress]:
-        """Rotate a result of `resolve_host` by `count`. Addresses that have just failed stay last."""
+    def sort_by_use(
+        self, addresses: list[SocketAddress], used_addresses: Sequence[SocketAddress | None]
+    ) -> list[SocketAddress]:
+        """Return the least used of `addresses` first. Those that have just failed stay last."""
         min_time = asyncio.get_running_loop().time() - MAX_CALL_SECONDS
         self._failure_times = {key: time for key, time in self._failure_times.items() if time > min_time}
-        working = collections.deque(address for address in addresses if address not in self._failure_times)
-        working.rotate(-count)
-        return [*working, *(address for address in addresses if address in self._failure_times)]
+        return sorted(
+            addresses,
+            key=lambda address: (self._failure_times.get(address, min_time), used_addresses.count(address)),
+        )
 
     def _rotate_addresses(self, addresses: list[SocketAddress], rotation: int) -> list[SocketAddress]:
         """Each position keeps its family."""

@@ -357,18 +357,18 @@ def test_only_the_connections_of_an_upload_spread_over_the_addresses(
 
 
 @pytest.mark.parametrize(
-    ("has_failed", "elapsed_seconds", "expected_count"), [(True, 0, 2), (True, 61, 3), (False, 0, 3)]
+    ("has_failed", "elapsed_seconds", "expected_index"), [(True, 0, 0), (True, 61, 1), (False, 0, 1)]
 )
-def test_upload_skips_only_an_address_that_has_just_failed(
-    has_failed: bool, elapsed_seconds: float, expected_count: int
+def test_upload_prefers_an_unused_address_unless_that_has_just_failed(
+    has_failed: bool, elapsed_seconds: float, expected_index: int
 ) -> None:
-    async def count_first_addresses() -> int:
-        addresses = [(socket.AF_INET, (f"192.0.2.{index}", 443)) for index in range(3)]
-        (host_resolver := resolver.Resolver()).demote_address(HOST, 443, addresses[2], has_failed=has_failed)
+    async def select_address() -> resolver.SocketAddress:
+        (host_resolver := resolver.Resolver()).demote_address(HOST, 443, addresses[1], has_failed=has_failed)
         await asyncio.sleep(elapsed_seconds)
-        return len({host_resolver.skip_addresses(addresses, count)[0] for count in range(3)})
+        return host_resolver.sort_by_use(addresses, addresses[:1])[0]
 
-    assert run_simulation(count_first_addresses()) == expected_count
+    addresses = [(socket.AF_INET, (f"192.0.2.{index}", 443)) for index in range(2)]
+    assert run_simulation(select_address()) == addresses[expected_index]
 
 
 @pytest.mark.usefixtures("_long_handshake_timeouts")
@@ -386,3 +386,20 @@ def test_range_for_another_replica_avoids_the_address_that_has_lost_a_request(
             return sorted(addresses.request_counts)
 
     assert uvloop.run(count_requests()) == [1, 2]
+
+
+@pytest.mark.usefixtures("_long_handshake_timeouts")
+def test_connection_that_replaces_a_closed_one_goes_to_the_unused_address(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def count_requests() -> list[int]:
+        answer = encode_error(OverloadedError("busy", 1))
+        async with serve_addresses(organisation, monkeypatch, answer, answer, answer) as addresses:
+            await send_bodies(addresses.http, 0, 3, CHUNK_SIZE_BYTES)
+            pool = addresses.http._pools[f"https://{HOST}/shard-0-0"]
+            for connection in list(pool.connections):
+                connection.connection_lost(None)
+                await send_bodies(addresses.http, 0, 3, CHUNK_SIZE_BYTES)
+            return addresses.request_counts
+
+    assert uvloop.run(count_requests()) == [4, 4, 4]
