@@ -6,7 +6,6 @@ needs no successor. A log from version 0.1.0 has no mirror until a roster names 
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from egressgate.api.log import Acknowledgement
@@ -48,7 +47,6 @@ class ModelMirror:
         self.mirror_size = 0  # As this replica last saw it, while it led.
         self.sent_range_count = 0
         self._lost_indexes: set[int] = set()  # Of the leaves whose files a search has not found.
-        self._replica_offsets = itertools.count()
         self._delivery_lock = asyncio.Lock()
         self._recovery_lock = asyncio.Lock()
 
@@ -223,20 +221,16 @@ class ModelMirror:
         return is_complete
 
     async def _upload_file(self, index: int, file: PayloadFile) -> None:
-        log, is_large = self._log, file.chunk_count >= MIN_LONG_UPLOAD_CHUNK_COUNT
-        # A shard replica takes longer to receive a file than this one takes to send it, so they take turns.
-        replica_offset = next(self._replica_offsets) if is_large else None
+        log = self._log
 
         async def send_range(chunks: range) -> list[int]:
             with log.file_repairer.watch_read(file):
                 data = await log.payloads.read_chunks(file, chunks, len(chunks)) if chunks else b""
-            missing = await log.get_mirror().stage_model_chunks(
-                index, file, chunks.start, data, replica_offset
-            )
+            missing = await log.get_mirror().stage_model_chunks(index, file, chunks.start, data)
             self.sent_range_count += bool(chunks)
             return missing
 
-        if is_large:
+        if file.chunk_count >= MIN_LONG_UPLOAD_CHUNK_COUNT:
             # A proxy, or a shard replica or a relay of release 0.6.0, may refuse a long range in any way.
             window = TransferWindow(max_range_length=MAX_VERSION_RANGE_CHUNK_COUNT)
             with contextlib.suppress(InputError, UnavailableError):

@@ -1,6 +1,5 @@
 """Receives a version's files from the operator, validates the version, and logs it."""
 
-import asyncio
 import contextlib
 from collections.abc import Sequence
 
@@ -8,13 +7,7 @@ from egressgate.api import vendor
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.payloads import MissingChunks
 from egressgate.api.usage_evidence import UsageEvidence
-from egressgate.errors import (
-    ConflictError,
-    EgressGateError,
-    NotFoundError,
-    UnavailableError,
-    VerificationError,
-)
+from egressgate.errors import ConflictError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.payload_file import PayloadFile
 from egressgate.ledger.site_removal import find_removal
@@ -57,7 +50,6 @@ class VersionWriter:
         self._mirror = mirror
         self._reader = reader
         self._withdrawals = withdrawals
-        self._copies: dict[PayloadFile, asyncio.Task[None]] = {}  # Running ones.
         self._run_in_worker = log.environment.run_in_worker
 
     async def write_chunks(self, request: vendor.VersionChunks, _: Request) -> MissingChunks:
@@ -71,22 +63,7 @@ class VersionWriter:
         except OSError as error:
             raise UnavailableError(f"the leader cannot store a file of the version: {error}") from error
         self._log.record_upload(request.file, request.file.size_bytes, is_complete=not indexes)
-        if request.data and not indexes and request.file.size_bytes >= MIN_BYTES_PER_TRANSFER:
-            self._start_copies(request.file)
         return MissingChunks(indexes=indexes)
-
-    def _start_copies(self, file: PayloadFile) -> None:
-        """Copy a large file to the followers and the mirror while the operator uploads the next ones."""
-
-        async def copy_file() -> None:
-            # The submission repeats both steps, and reports any failure.
-            with contextlib.suppress(EgressGateError), open_task_scope() as spawn:
-                spawn(self._start_replication([file]))
-                await self._mirror.stage_files([file])
-
-        if file not in self._copies:
-            self._copies[file] = asyncio.create_task(copy_file())
-            self._copies[file].add_done_callback(lambda _: self._copies.pop(file))
 
     async def read_progress(self, _message: Empty, _: Request) -> vendor.CopyProgress:
         log = self._log
@@ -115,8 +92,6 @@ class VersionWriter:
                 with log.track_upload(size_bytes), open_task_scope() as spawn:
                     if size_bytes >= MIN_BYTES_PER_TRANSFER:
                         spawn(self._start_replication(files))
-                    if copies := [self._copies[file] for file in files if file in self._copies]:
-                        await asyncio.wait(copies)
                     await self._mirror.stage_files(files)
                 await log.replicate_files(files, CALL_TIMEOUT_SECONDS)
             # 2. Its leaf is committed. After a crash, the next leader continues with step 3.

@@ -97,10 +97,8 @@ class MirrorLink:
     async def send_erasure(self, mirror: Mirror, proof: ErasureProof) -> None:
         await self._replica.outbound.send_erasure(mirror, proof)
 
-    async def stage_model_chunks(
-        self, index: int, file: PayloadFile, start: int, data: bytes, replica_offset: int | None = None
-    ) -> list[int]:
-        return await self._replica.outbound.stage_model_chunks(index, file, start, data, replica_offset)
+    async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        return await self._replica.outbound.stage_model_chunks(index, file, start, data)
 
     async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
         """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""

@@ -284,23 +284,15 @@ class ShardRequests(OutboundPaths):
             shard.DELIVER_CHUNKS, message, route=route, chunk_digests=chunks.digests, **description
         )
 
-    async def stage_model_chunks(
-        self, index: int, file: PayloadFile, start: int, data: bytes, replica_offset: int | None = None
-    ) -> list[int]:
-        """Send chunks of the model log's leaf `index`, which the mirror need not have yet.
-
-        Consecutive values of `replica_offset` prefer consecutive replicas.
-        """
+    async def stage_model_chunks(self, index: int, file: PayloadFile, start: int, data: bytes) -> list[int]:
+        """Send chunks of the model log's leaf `index`, which the mirror need not have yet."""
         chain = self._get_chain()
         if not chain.enrolment.is_model_log:
             raise VerificationError("witness-quorum", "a site's chunks leave only after their entry")
         message = shard.ModelChunkDelivery(
             roster_notes=chain.notes, generation=0, index=index, file=file, start=start, data=data
         )
-        route, urls = None, get_mirror(chain).urls
-        if replica_offset is not None:
-            route = RangeRoute([urls[(replica_offset + offset) % len(urls)] for offset in range(len(urls))])
-        return (await self._call_mirror(shard.STAGE_MODEL_CHUNKS, message, route=route)).indexes
+        return (await self._call_mirror(shard.STAGE_MODEL_CHUNKS, message)).indexes
 
     async def send_erasure(self, mirror: Mirror, proof: ErasureProof) -> None:
         """Send a witnessed command to `mirror`, a former shard."""
