@@ -11,7 +11,6 @@ from egressgate.transport.transfer_window import (
     FAST_REQUEST_COUNT,
     INITIAL_REQUEST_COUNT,
     MAX_SPACING_SECONDS,
-    MAX_WINDOW_FRACTION,
     WINDOW_SECONDS,
     TransferWindow,
 )
@@ -19,7 +18,8 @@ from egressgate.transport.transfer_window import (
 MAX_PULL_CONNECTION_COUNT = 16
 CONNECTIONS_PER_ROUND_TRIP_SECOND = 64  # TCP's share of a full link is inverse to the round trip.
 PULL_CHUNKS_PER_CONNECTION = 16  # Fewer do not repay its handshake.
-EFFICIENT_RANGE_LENGTH = 8  # A full link gets fewer requests before it gets shorter ones.
+EFFICIENT_RANGE_LENGTH = 8  # A further connection needs requests of this length.
+FULL_LINK_REQUEST_COUNT = 6  # Fewer leave a distant link idle between their replies.
 MAX_GROWTH_FACTOR = 4  # Of a request's length over that of the last reply.
 QUEUED_LATENCY_FRACTION = 0.4  # Of `WINDOW_SECONDS`. A reply that takes longer has met the link's rate.
 FIRST_REPLY_ROUND_TRIP_COUNT = 4  # TCP's slow start needs these for one chunk.
@@ -36,17 +36,20 @@ class PullWindow(TransferWindow):
     """The window of a download of `chunk_count` chunks. `round_trip_seconds` is 0 if a proxy hides it."""
 
     def __init__(self, chunk_count: int, round_trip_seconds: float = 0.0) -> None:
-        super().__init__(int(MAX_WINDOW_FRACTION * chunk_count), MAX_PULL_RANGE_CHUNK_COUNT)
+        super().__init__(chunk_count // 2, MAX_PULL_RANGE_CHUNK_COUNT)
         self._chunk_count = chunk_count
         self._round_trip_seconds = round_trip_seconds
         max_count = max(INITIAL_REQUEST_COUNT, chunk_count // PULL_CHUNKS_PER_CONNECTION)
         self.request_count = min(count_pull_connections(round_trip_seconds), max_count)
         self._usual_request_count = self._first_request_count = self.request_count
-
-    def _discard_measurements(self) -> None:
-        super()._discard_measurements()
         self._full_length = 1  # A power of two.
         self._chunk_seconds = 0.0  # The link's time for one chunk, smoothed.
+
+    def record_failure(self, range_length: int) -> None:
+        """One connection may have starved while the others fill the link."""
+        self.request_count = max(INITIAL_REQUEST_COUNT, self.request_count - 1)
+        self._full_length = _round_to_power_of_two(min(self._full_length, range_length // 2))
+        self.range_length = min(self.range_length, self._full_length)
 
     def record_reply(
         self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
@@ -59,28 +62,33 @@ class PullWindow(TransferWindow):
         is_queued = busy_seconds > QUEUED_LATENCY_FRACTION * WINDOW_SECONDS
         # A short range that ends an unaligned one, or an earlier window, shows only the round trip.
         if is_queued or 2 * range_length >= self._full_length:
-            self._resize_window(range_length, busy_seconds, is_queued=is_queued)
-        # The last requests are shorter, so that all connections end together.
+            # The first of several to end has had its share of the link, and the last one has seen them all.
+            chunk_seconds = busy_seconds / max(range_length * self.request_count, accepted_count)
+            self._resize_window(range_length, chunk_seconds, is_queued=is_queued)
+        # On a full link the last requests are shorter, so that all connections end together.
         last_length = max(EFFICIENT_RANGE_LENGTH // 2, 2 * unsent_count // self.request_count)
-        length = _round_to_power_of_two(min(self._full_length, last_length))
+        length = (
+            min(self._full_length, _round_to_power_of_two(last_length)) if is_queued else self._full_length
+        )
         # With aligned ranges, a fleet's requests hit the same ranges in an ingest node's cache.
         self.range_length = length - (self._chunk_count - unsent_count) % length
         # Requests that share a full link would all end together, and leave it idle for a round trip.
         spacing_seconds = min(busy_seconds, 3 * self._round_trip_seconds) / self.request_count
         self.spacing_seconds = min(spacing_seconds, MAX_SPACING_SECONDS) if is_queued else 0.0
 
-    def _resize_window(self, range_length: int, busy_seconds: float, *, is_queued: bool) -> None:
-        # Requests that finish together have had equal shares of the link.
-        sample_seconds = busy_seconds / (range_length * self.request_count)
+    def _resize_window(self, range_length: int, sample_seconds: float, *, is_queued: bool) -> None:
         weight = SAMPLE_WEIGHT if self._chunk_seconds else 1.0
         self._chunk_seconds += weight * (sample_seconds - self._chunk_seconds)
         chunk_count = int(WINDOW_SECONDS / max(self._chunk_seconds, WINDOW_SECONDS / self._max_chunk_count))
         max_count = max(self._usual_request_count, chunk_count // self._max_range_length)
-        request_count = min(max(INITIAL_REQUEST_COUNT, chunk_count // EFFICIENT_RANGE_LENGTH), max_count)
-        if request_count > self.request_count and range_length >= EFFICIENT_RANGE_LENGTH:
-            self.request_count += 1
-        elif request_count < self.request_count and is_queued:
-            self.request_count -= 1
+        if is_queued:  # Many connections on a full link starve each other.
+            efficient_count = chunk_count // EFFICIENT_RANGE_LENGTH
+            needed_count = max(
+                INITIAL_REQUEST_COUNT, min(efficient_count, FULL_LINK_REQUEST_COUNT), efficient_count // 2
+            )
+            self.request_count -= needed_count < self.request_count
+        elif range_length >= EFFICIENT_RANGE_LENGTH:
+            self.request_count += min(chunk_count // EFFICIENT_RANGE_LENGTH, max_count) > self.request_count
         max_length = min(max(self._full_length, MAX_GROWTH_FACTOR * range_length), self._max_range_length)
         self._full_length = _round_to_power_of_two(min(chunk_count // self.request_count, max_length))
 

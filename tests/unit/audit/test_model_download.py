@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from unittest import mock
 
 import msgspec
+import pytest
 
 from egressgate.api.model_log import (
     READ_MODEL_CHUNKS,
@@ -19,6 +20,7 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
+from egressgate.transport.call_history import Candidate
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.loop import run_simulation
@@ -63,7 +65,8 @@ def test_pull_completes_if_a_model_log_of_the_previous_release_refuses_long_rang
     assert download_model(refuse_long_range) == MODEL and refused_ranges
 
 
-def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None:
+@pytest.mark.parametrize("is_distant", [False, True])
+def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge(is_distant: bool) -> None:
     urls, chunk_urls = ["https://first", "https://second", "https://third"], []
 
     async def send_request(url: str, request: Request, _timeout_seconds: float) -> Response:
@@ -80,7 +83,7 @@ def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None
 
     async def pull_model() -> bytes:
         nonlocal stall_end_time
-        stall_end_time = asyncio.get_running_loop().time() + 0.1
+        stall_end_time = asyncio.get_running_loop().time() + (0 if is_distant else 0.1)
         return await reader.read_model(
             mock.Mock(version=1, model_sha256=FILE.sha256), ModelAdvice(file=FILE), TIMEOUT_SECONDS
         )
@@ -91,9 +94,12 @@ def test_pull_returns_to_its_replica_after_another_one_has_won_a_hedge() -> None
     reader._site = mock.Mock(**{"chain.enrolment.slot": 0, "chain.notes": ()})
     reader.history = mock.Mock(**{"anchor.origin": "vendor", "get_size.return_value": 1})
     client = GroupClient(http, urls, history=reader._peers.history)
+    if is_distant:  # The hedge was lost before the download.
+        reader._peers.history.record_silence(Candidate(urls[0]))
+        reader._read_round_trip_seconds = lambda: 0.15
     with mock.patch.multiple(reader, _get_signed_client=lambda: client, _call_signed=client.call):
         assert run_simulation(pull_model()) == MODEL
-    assert chunk_urls[0] != urls[0] and set(chunk_urls[len(chunk_urls) // 2 :]) == {urls[0]}
+    assert (chunk_urls[0] == urls[0]) == is_distant and set(chunk_urls[len(chunk_urls) // 2 :]) == {urls[0]}
 
 
 def test_pull_outlasts_an_overload_of_several_request_timeouts() -> None:

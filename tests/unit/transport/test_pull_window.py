@@ -3,7 +3,12 @@
 import pytest
 
 from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
-from egressgate.transport.pull_window import EFFICIENT_RANGE_LENGTH, MAX_PULL_CONNECTION_COUNT, PullWindow
+from egressgate.transport.pull_window import (
+    EFFICIENT_RANGE_LENGTH,
+    FULL_LINK_REQUEST_COUNT,
+    MAX_PULL_CONNECTION_COUNT,
+    PullWindow,
+)
 from egressgate.transport.transfer_window import FAST_REQUEST_COUNT, INITIAL_REQUEST_COUNT, WINDOW_SECONDS
 
 CHUNK_COUNT = 644  # 84 MB.
@@ -21,8 +26,15 @@ def run_window(chunks_per_second: float, window: PullWindow | None = None) -> Pu
 
 
 def test_fast_distant_link_keeps_every_connection() -> None:
-    window = run_window(100)
-    assert (window.request_count, window.range_length) == (MAX_PULL_CONNECTION_COUNT, EFFICIENT_RANGE_LENGTH)
+    window = run_window(300)
+    assert window.request_count == MAX_PULL_CONNECTION_COUNT and window.range_length > EFFICIENT_RANGE_LENGTH
+
+
+def test_full_distant_link_gets_fewer_connections_but_enough_to_stay_busy() -> None:
+    window = PullWindow(CHUNK_COUNT, DISTANT_SECONDS)
+    for _ in range(MAX_PULL_CONNECTION_COUNT):  # They started together, and end together, at 30 Mbit/s.
+        window.record_reply(4, 4 * MAX_PULL_CONNECTION_COUNT, 2.5, UNSENT_COUNT)
+    assert (window.request_count, window.range_length) == (FULL_LINK_REQUEST_COUNT, EFFICIENT_RANGE_LENGTH)
 
 
 def test_slow_link_gets_requests_that_end_within_a_proxys_timeout() -> None:
@@ -30,8 +42,11 @@ def test_slow_link_gets_requests_that_end_within_a_proxys_timeout() -> None:
     assert window.request_count * window.range_length <= WINDOW_SECONDS + 1
 
 
-def test_small_file_and_failure_give_the_ordinary_start() -> None:
-    (window := run_window(100)).record_failure(EFFICIENT_RANGE_LENGTH)
+def test_small_file_and_repeated_failures_give_the_ordinary_start() -> None:
+    (window := run_window(300)).record_failure(EFFICIENT_RANGE_LENGTH)
+    assert (window.request_count, window.range_length) == (MAX_PULL_CONNECTION_COUNT - 1, 4)
+    for _ in range(MAX_PULL_CONNECTION_COUNT):
+        window.record_failure(window.range_length)
     for ordinary_window in (window, PullWindow(32, DISTANT_SECONDS)):
         assert (ordinary_window.request_count, ordinary_window.range_length) == (INITIAL_REQUEST_COUNT, 1)
 
@@ -48,7 +63,7 @@ def test_fast_link_recovers_from_slow_first_replies(slow_reply_count: int) -> No
     window = PullWindow(CHUNK_COUNT, DISTANT_SECONDS)
     for _ in range(slow_reply_count):
         window.record_reply(1, 1, WINDOW_SECONDS + 1, 600)
-    assert run_window(100, window).request_count == MAX_PULL_CONNECTION_COUNT
+    assert run_window(300, window).request_count == MAX_PULL_CONNECTION_COUNT
 
 
 def test_long_requests_shrink_when_the_link_slows() -> None:
@@ -57,6 +72,6 @@ def test_long_requests_shrink_when_the_link_slows() -> None:
 
 
 def test_range_ends_at_a_multiple_of_the_full_length() -> None:
-    window = run_window(100)
-    window.record_reply(EFFICIENT_RANGE_LENGTH, 100, 1.0, UNSENT_COUNT - 3)
-    assert window.range_length == EFFICIENT_RANGE_LENGTH - 3
+    full_length = (window := run_window(300)).range_length
+    window.record_reply(full_length, 100, 1.0, UNSENT_COUNT - 3)
+    assert window.range_length == full_length - 3

@@ -188,7 +188,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             progress.add_bytes(content.write(data))
 
         probes = asyncio.create_task(self._probe_replica(self._urls[replica_index], timeout_seconds))
-        window = PullWindow(file.chunk_count, self._read_round_trip_seconds())
+        window = PullWindow(file.chunk_count, round_trip_seconds := self._read_round_trip_seconds())
+        if count_pull_connections(round_trip_seconds) > FAST_REQUEST_COUNT:
+            # At that distance, every replica without an open connection has lost its hedges.
+            self._peers.history.clear_suspicion(Candidate(self._urls[replica_index]))
         try:
             await download_chunks(file, copy_range, _STALL_TIMEOUT_COUNT * timeout_seconds, window=window)
         finally:
