@@ -131,6 +131,8 @@ def format_replay(report: "ReplayReport") -> str:
         if release.reason:
             windows_by_note[f"{release.status}: {release.reason}"].append(release.window)
         settings = msgspec.structs.asdict(release.reading.settings) if release.reading else {}
+        if settings.get("unit_type") == "string":  # It is the only default that is not None.
+            del settings["unit_type"]
         if stated := [f"{name} = {value!r}" for name, value in settings.items() if isinstance(value, str)]:
             windows_by_note[f"read with {', '.join(stated)}"].append(release.window)
     for note, windows in windows_by_note.items():
