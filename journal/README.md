@@ -212,6 +212,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [stop-check](stop-check.md): The running node answers `node check-stop`
 - [shard-cost](shard-cost.md): A shard's CPU time and memory for adapters
 - [ingest-processes](ingest-processes.md): A shard replica's worker processes
+- [replay](replay.md): Replaying a release from its files and its seed
 - [candidates](candidates.md): Where a candidate's state lives
 - [ingest-nodes](ingest-nodes.md): Workers on further machines, their load balancers, and reads without the state process
 - [ingest-files](ingest-files.md): Payload files through a shard's workers
