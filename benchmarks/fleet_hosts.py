@@ -33,11 +33,13 @@ from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import PORTS_PER_NODE, Address, NodeSettings, SiteLayout, VendorLayout
 from tests.history.checker import check_history
 from tests.history.recorder import pack_histories
+from tests.load.clients import WINDOW_COUNT
 from tests.load.site_kinds import get_site_kind
 from tests.load.workload import FILE_PLAN, LOAD_PLAN
 
 FIRST_PORT = 10000
 MAX_NIGHT_COUNT = 366  # The budget and the lookback admit this many nights on one day.
+MAX_QUARTER_DAY_COUNT = 92
 NightRecord = tuple[float, list[SiteResult], list[Poll]]
 
 
@@ -62,7 +64,9 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
         settings=settings,
     )
     if arguments.workload != "night":
-        budget, plan = build_budget(epsilon="8"), LOAD_PLAN if arguments.workload == "load" else FILE_PLAN
+        # A scheduled site sends the days of an earlier period only with spare runs.
+        budget = build_budget(epsilon="8", runs_per_period=MAX_QUARTER_DAY_COUNT + WINDOW_COUNT)
+        plan = LOAD_PLAN if arguments.workload == "load" else FILE_PLAN
     else:
         budget = build_budget(epsilon="1e6", runs_per_period=MAX_NIGHT_COUNT, lookback_days=MAX_NIGHT_COUNT)
         plan = workload.build_plan()

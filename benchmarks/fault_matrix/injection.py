@@ -18,6 +18,7 @@ from egressgate.cluster.control import Cluster
 from egressgate.cluster.processes import ProcessTable
 from egressgate.cluster.topology import Node
 from egressgate.provision.layout import PORTS_PER_NODE
+from tests.support.worker_processes import list_worker_pids, send_signal, throttle_processes
 
 DEVICE_NAME = "fault-matrix"
 POWER_OFF_SECONDS = 2.0  # The nodes then take about 1 s to start.
@@ -60,6 +61,8 @@ class FaultInjector:
             if node.host == self._host:
                 processes.send_signal(node.name, signal.SIGSTOP)
                 self._cleanup.callback(processes.send_signal, node.name, signal.SIGCONT)
+        if fault.worker_host == self._host:
+            self._fail_workers(processes, fault.worker_action)
         self._delay_calls(fault.slow_nodes, "", fault.sync_seconds)
         if fault.lookup_seconds:
             self._delay_calls(
@@ -80,6 +83,15 @@ class FaultInjector:
     def remove_fault(self) -> None:
         with self._cleanup_lock:
             self._cleanup.close()
+
+    def _fail_workers(self, processes: ProcessTable, action: str) -> None:
+        replicas = [processes.find_process(n.name) for n in self._cluster.nodes if n.role == "aggregator"]
+        pids = [pid for replica in replicas for pid in list_worker_pids(replica.pid)]
+        if action == "slow":
+            self._cleanup.enter_context(throttle_processes(pids))
+        else:
+            send_signal(pids, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+            self._cleanup.callback(send_signal, pids, signal.SIGCONT)
 
     def _delay_calls(self, nodes: Sequence[Node], link_suffix: str, delay_seconds: float) -> None:
         processes = ProcessTable(self._cluster.directory)

@@ -1,8 +1,10 @@
 """The rows of the matrix: which fault each one injects, and where. No I/O."""
 
 import collections
+import functools
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, replace
+from typing import Literal
 
 from egressgate.cluster.topology import Node
 
@@ -32,6 +34,8 @@ class Fault:
     unreachable_nodes: tuple[Node, ...] = ()  # Their client ports drop packets. Replication works.
     closing_hosts: frozenset[str] = frozenset()  # They reset their connections from the sites.
     rebooted_hosts: frozenset[str] = frozenset()
+    worker_host: str | None = None  # All workers of its shard replicas get `worker_action`.
+    worker_action: Literal["kill", "pause", "slow"] = "kill"
 
 
 @dataclass(frozen=True)
@@ -122,12 +126,19 @@ def _slow_shard_host(fleet: Fleet) -> Fault:
     return Fault(slow_nodes=tuple(node for node in fleet.nodes if node.host == host), sync_seconds=0.4)
 
 
+def _fail_workers(action: Literal["kill", "pause", "slow"], fleet: Fleet) -> Fault:
+    return Fault(worker_host=fleet.choose_shard_host(is_leader=True), worker_action=action)
+
+
 ROWS: dict[str, Callable[[Fleet], Fault]] = {
     "shard-unreachable": lambda fleet: fleet.cut_links(
         [fleet.choose_shard_host(is_leader=True)], fleet.site_hosts
     ),
     "shard-link-capped": lambda fleet: Fault(capped_host=fleet.choose_shard_host(is_leader=True)),
     "shard-slow-sync": _slow_shard_host,
+    "shard-workers-killed": functools.partial(_fail_workers, "kill"),
+    "shard-workers-paused": functools.partial(_fail_workers, "pause"),
+    "shard-workers-slow": functools.partial(_fail_workers, "slow"),
     "vendor-host-cut": lambda fleet: fleet.cut_links([fleet.choose_shard_host(is_leader=False)]),
     "two-hosts-cut": lambda fleet: fleet.cut_links(
         [fleet.choose_gate_host(), fleet.choose_shard_host(is_leader=True)]

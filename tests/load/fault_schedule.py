@@ -19,6 +19,7 @@ KINDS = (
     "kill",
     "terminate",
     "pause",
+    "power-loss",
     "wrong-clock",
     *DISK_KINDS,
     "forgotten-connections",
@@ -89,6 +90,8 @@ def draw_faults(nodes: Sequence[Node], start_time: float, duration_seconds: floa
             fault_seconds = random_source.uniform(MIN_FAULT_SECONDS, MAX_FAULT_SECONDS)
             if kind == "forgotten-connections":
                 fraction, fault_seconds = 1, 2 * MAX_FAULT_SECONDS
+            elif kind == "power-loss":
+                fraction = 1
             sample = random_source.sample(candidates, math.ceil(fraction * len(candidates)))
             faults.append(Fault(time, kind, sample, fault_seconds))
     return faults

@@ -190,7 +190,8 @@ class _Injector:
         extra_seconds = GROUP_RECOVERY_SECONDS if fault.is_group_loss else 0
         urls = [] if kind in AVOIDABLE_KINDS else [node.url for node in nodes]
         ended_at = self.get_time() + fault.duration_seconds
-        event = NodeFault(VENDOR, kind, urls, fault.time, ended_at + extra_seconds, fault.kind in DISK_KINDS)
+        is_reboot = fault.kind in (*DISK_KINDS, "power-loss")
+        event = NodeFault(VENDOR, kind, urls, fault.time, ended_at + extra_seconds, is_reboot)
         self._recorder.write_event(event)
         try:
             with self._hold_fault(fault.kind, nodes):
@@ -255,6 +256,11 @@ class _Injector:
         data, backup = self._get_disk(node), self._get_disk(node, "backup")
         if kind in SIGNALS:
             self._copy_disk(data, backup)
+            return
+        if kind == "power-loss":  # Other unsynced writes survive. `tests/faults` drops them too.
+            shutil.rmtree(node.runtime_directory, ignore_errors=True)
+            for path in data.glob("*.sqlite-*"):
+                path.unlink()
             return
         source = backup if kind == "old-disk" else None
         if kind == "foreign-disk":
