@@ -42,6 +42,7 @@ from egressgate.shard import server as shard_server
 from egressgate.storage.interfaces import Directory, Disk, File
 from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
 from egressgate.witness import server as witness_server
+from tests.support.directories import replace_file_in_steps
 
 SERVERS = {
     "gate": (gate_server, gate_server.serve_gate),
@@ -186,6 +187,8 @@ class _FaultyDirectory:
 
     async def sync_file(self, name: str, size_bytes: int) -> None:
         await self._run_sync("a payload file", functools.partial(self._directory.sync_file, name, size_bytes))
+
+    replace_file = replace_file_in_steps
 
     def rename_file(self, source_name: str, target_name: str) -> None:
         self._mark_unsynced(target_name)

@@ -94,6 +94,19 @@ class LocalDirectory:
 
         await self._pool.run_job(sync_in_thread)
 
+    async def replace_file(self, name: str, temporary_name: str, data: bytes) -> None:
+        def replace_in_thread() -> None:
+            descriptor = self._open_for_writing(temporary_name, os.O_TRUNC)
+            try:
+                _write_all(descriptor, 0, memoryview(data))
+                _sync_content(descriptor)
+            finally:
+                os.close(descriptor)
+            self.rename_file(temporary_name, name)
+            self._sync_names()
+
+        await self._pool.run_job(replace_in_thread)
+
     def rename_file(self, source_name: str, target_name: str) -> None:
         os.replace(self._prefix + source_name, self._prefix + target_name)
 

@@ -206,15 +206,9 @@ class ObjectRegistry(DiskUploadRegistry):
         data, manifest_name = seal(msgspec.msgpack.encode(list(versions.items()))), name + MANIFEST_SUFFIX
         if not self.has_space(len(data)):
             raise NoSpaceError("the disk has too little free space for the list of a payload file's objects")
-        temporary_name = manifest_name + PARTIAL_SUFFIX
-        if not self._directory.create_file(temporary_name):
-            self._directory.delete_file(temporary_name)
-            self._directory.create_file(temporary_name)
-        await self._directory.write_existing_range(temporary_name, 0, memoryview(data), needs_sync=True)
         if not self._has_name(manifest_name):
             self._unsynced_names.add(manifest_name)
-        self._directory.rename_file(temporary_name, manifest_name)
-        await self._directory.sync_names()
+        await self._directory.replace_file(manifest_name, manifest_name + PARTIAL_SUFFIX, data)
         self._unsynced_names.discard(manifest_name)
 
     def _delete_manifest(self, name: str) -> None:

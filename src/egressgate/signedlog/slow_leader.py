@@ -79,6 +79,10 @@ class MonitoredDirectory:
         with self._monitor.track_work(size_bytes):
             await self._directory.sync_file(name, size_bytes)
 
+    async def replace_file(self, name: str, temporary_name: str, data: bytes) -> None:
+        with self._monitor.track_work(len(data)):
+            await self._directory.replace_file(name, temporary_name, data)
+
     async def sync_names(self) -> None:
         with self._monitor.track_work(0):
             await self._directory.sync_names()

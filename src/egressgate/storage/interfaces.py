@@ -62,6 +62,9 @@ class Directory(Protocol):
     async def sync_file(self, name: str, size_bytes: int) -> None:
         """Truncate the file to `size_bytes`, and make its content durable."""
 
+    async def replace_file(self, name: str, temporary_name: str, data: bytes) -> None:
+        """Atomically and durably give `name` the content `data`. A crash may leave `temporary_name`."""
+
     def rename_file(self, source_name: str, target_name: str) -> None: ...
 
     def delete_file(self, name: str) -> None:

@@ -8,6 +8,8 @@ import sqlite3
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
+from tests.support.directories import replace_file_in_steps
+
 
 @dataclass
 class StoredFile:
@@ -191,6 +193,8 @@ class FakeDirectory:
         file = self._open_file(name)
         file.truncate(size_bytes)
         await file.sync()
+
+    replace_file = replace_file_in_steps
 
     def rename_file(self, source_name: str, target_name: str) -> None:
         self._link_file(target_name, self._drive.files[self._prefix + source_name])

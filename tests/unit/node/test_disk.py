@@ -302,3 +302,15 @@ def test_only_inherited_names_are_synced_on_the_event_loop(disk, tmp_path):
         asyncio.run(directory.sync_names())
         assert disk.open_directory("payloads").get_size_bytes("file") == 1
     assert [call.args[0] for call in sync_directory.call_args_list] == [path, path.parent] * 2
+
+
+def test_replacement_syncs_its_content_before_the_rename_and_its_name_after_it(disk, tmp_path):
+    directory, path, steps = disk.open_directory("payloads"), tmp_path / "node/data/payloads", []
+    asyncio.run(directory.write_range("temporary", 0, b"the longer content of a crashed process"))
+
+    def record_step(_):
+        steps.append({file.name: file.read_bytes() for file in path.iterdir()})
+
+    with mock.patch.object(os, "fdatasync", record_step), mock.patch.object(os, "fsync", record_step):
+        asyncio.run(directory.replace_file("file", "temporary", b"new"))
+    assert steps == [{"temporary": b"new"}, {"file": b"new"}, {"file": b"new"}]  # The last is the parent's.
