@@ -1,5 +1,6 @@
 """The description of a payload that is stored and transferred in chunks, and the checks of its bytes."""
 
+import functools
 from hashlib import sha256
 from typing import Annotated
 
@@ -22,6 +23,11 @@ def compute_chunk_digests(data: bytes | memoryview) -> bytes:
     view = memoryview(data)
     offsets = range(0, len(view), CHUNK_SIZE_BYTES)
     return b"".join([sha256(view[offset : offset + CHUNK_SIZE_BYTES]).digest() for offset in offsets])
+
+
+@functools.lru_cache(256)  # A replica needs a file's name about ten times during its upload.
+def _compute_name(size_bytes: int, chunk_digests: bytes, payload_sha256: str) -> str:
+    return sha256(b"%d/%b/%b" % (size_bytes, chunk_digests, payload_sha256.encode())).hexdigest()
 
 
 class ChunkList(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
@@ -47,7 +53,7 @@ class PayloadFile(ChunkList, frozen=True, kw_only=True):
     @property
     def name(self) -> str:
         """The file's name in a store. It covers every field, so a false description names another file."""
-        return sha256(b"%d/%b/%b" % (self.size_bytes, self.chunk_digests, self.sha256.encode())).hexdigest()
+        return _compute_name(self.size_bytes, self.chunk_digests, self.sha256)
 
     def locate_chunks(self, chunks: range) -> slice:
         """Return the byte offsets of `chunks`, or raise `InputError` if the file has no such range."""

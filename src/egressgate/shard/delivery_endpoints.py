@@ -74,7 +74,7 @@ class DeliveryEndpoints:
 
         # 2. Usually the leaves extend this replica's mirror, and one round trip puts them on a majority. A
         #    crash before its end leaves them on some replicas, from which the others copy them.
-        record = None
+        record, previous = None, self._store.find_mirror(origin)
         with contextlib.suppress(VerificationError):
             record = await self._store_leaves(delivery, chain, origin)
         snapshot, chain = await self._access.confirm_site(roster_notes, record)
@@ -88,7 +88,8 @@ class DeliveryEndpoints:
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         await enforce_removal(self._replica, key)  # A majority needs the facts of `decline_payloads`.
         self.delivery_count += 1
-        return await self._heads.build_head(snapshot, mirror)
+        is_extended = record and previous and mirror and previous.log_id == mirror.log_id
+        return await self._heads.build_head(snapshot, mirror, previous if is_extended else None)
 
     async def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""

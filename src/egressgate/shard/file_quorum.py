@@ -134,6 +134,19 @@ class FileQuorum:
                 )
         return sizes
 
+    def find_delivered_sizes(self, snapshot: Snapshot, mirror: Mirror, start: int) -> CompleteSizes | None:
+        """Return `confirm_sizes` without its round, for leaves from `start` that this replica has just taken.
+
+        That needs a file among them that is still to come, and an earlier receipt for all files before them.
+        """
+        key, rows = snapshot.key, self._store.files.list_missing_rows(snapshot.key, mirror.generation)
+        has_earlier_files = len(rows) < mirror.file_leaf_count
+        if not (rows and rows[0].leaf_index >= start and self._is_verified(key) and self._is_synced(key)):
+            return None
+        if has_earlier_files and self._delivered_sizes.get((mirror.origin, mirror.log_id), 0) < start:
+            return None
+        return CompleteSizes(start, start)
+
     async def require_copies(self, snapshot: Snapshot, generation: int, leaf_index: int) -> None:
         """Refuse chunks that this replica has, unless a majority does. The gate then turns to another."""
         if self._store.files.find_missing_row(snapshot.key, (generation, leaf_index)) is not None:
@@ -212,7 +225,9 @@ class FileQuorum:
     def _find_mirrors(self, key: str, heads: Heads) -> list[Mirror | None]:
         """Return, for each of `heads`, this replica's mirror if that includes the head's tree."""
         self._quorum.log.require_loaded()
-        store, own_heads = self._store, self._store.get_snapshot(key).heads
+        store, snapshot = self._store, self._store.get_snapshot(key)
+        if (own_heads := snapshot.heads) == heads and len(heads) == len(snapshot.mirrors):
+            return list(snapshot.mirrors)
 
         def has_tree(mirror: Mirror, head: SnapshotHead) -> bool:
             return head in own_heads or (

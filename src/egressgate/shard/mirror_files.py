@@ -10,7 +10,7 @@ import functools
 import itertools
 import re
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -166,7 +166,7 @@ class MirrorFiles:
         row = self._missing.get(key, {}).get(position := (generation, leaf_index))
         if row is not None and all(map(self.open_store(key).has_file, row.files)):
             del self._missing[key][position]
-            self._schedule_moves(key, generation, row)
+            self._schedule_moves(key, generation, leaf_index, row.files)
             if not self._missing[key]:
                 del self._missing[key]
             self._release_reservations(key)
@@ -344,19 +344,22 @@ class MirrorFiles:
         """Only a whole file outlasts its logged loss, because a version may have used it."""
         if self._is_erased(key, generation, row):
             return
-        self.open_store(key).erased_names.difference_update(file.name for file in row.files)
-        self._schedule_moves(key, generation, row)
-        if not all(map(self.open_store(key).has_file, row.files)):
+        (store := self.open_store(key)).erased_names.difference_update(file.name for file in row.files)
+        stored_files = list(filter(store.has_file, row.files))
+        self._schedule_moves(key, generation, row.leaf_index, stored_files)
+        if len(stored_files) < len(row.files):
             if not self._get_snapshot(key).is_file_needed(generation, row.leaf_index):
                 self._unneeded_files.setdefault(key, set()).update(row.files)
                 return
             self._missing.setdefault(key, {})[generation, row.leaf_index] = row
         self._charged_bytes[key] = self._charged_bytes.get(key, 0) + row.size_bytes
 
-    def _schedule_moves(self, key: str, generation: int, row: FileRow) -> None:
-        if self.has_object_store:
-            for file in filter(self.open_objects(key).needs_move, row.files):
-                self.unmoved_files[LoggedFile(key, generation, row.leaf_index, file)] = None
+    def _schedule_moves(
+        self, key: str, generation: int, leaf_index: int, stored_files: Iterable[PayloadFile]
+    ) -> None:
+        for file in stored_files if self.has_object_store else ():
+            if self.open_objects(key).has_disk_chunks(file.name):
+                self.unmoved_files[LoggedFile(key, generation, leaf_index, file)] = None
 
     def _is_erased(self, key: str, generation: int, row: FileRow) -> bool:
         erased = self._erasures.get_selection(key, generation)

@@ -40,21 +40,30 @@ class MirrorHeads:
         head = await self.build_head(read.snapshot, read.mirror)
         return replace(head, later_roster_notes=read.later_roster_notes)
 
-    async def build_head(self, snapshot: Snapshot, mirror: MirrorState[LogState] | None) -> shard.MirrorHead:
+    async def build_head(
+        self,
+        snapshot: Snapshot,
+        mirror: MirrorState[LogState] | None,
+        previous: MirrorState[LogState] | None = None,
+    ) -> shard.MirrorHead:
+        """`previous` is the state that the request's own leaves have extended to `mirror`."""
         if mirror is None:
             return shard.MirrorHead(size=0, checkpoint=None, receipt=None)
         head = shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=None)
-        sizes = (await self._replica.file_quorum.confirm_sizes(snapshot))[mirror.origin]
+        file_quorum = self._replica.file_quorum
+        sizes = previous and file_quorum.find_delivered_sizes(snapshot, mirror, previous.ledger.size)
+        prefix_mirror = previous if previous and sizes else mirror  # It spares the reading of a record.
+        sizes = sizes or (await file_quorum.confirm_sizes(snapshot))[mirror.origin]
         if sizes.majority == head.size:
             return replace(
                 head,
                 receipt=self.sign_receipt(snapshot, mirror.ledger.build_checkpoint(), mirror.receipt_time),
             )
-        prefix = find_receipted_prefix(self._store.segments, mirror, sizes.majority)
+        prefix = find_receipted_prefix(self._store.segments, prefix_mirror, sizes.majority)
         if prefix.size:
             checkpoint = parse_checkpoint(parse_note(prefix.checkpoint).text)
             head = replace(head, receipt=self.sign_receipt(snapshot, checkpoint, prefix.time))
-        needed_indexes = self._replica.file_quorum.list_needed_indexes(snapshot.key, mirror.generation, sizes)
+        needed_indexes = file_quorum.list_needed_indexes(snapshot.key, mirror.generation, sizes)
         indexes = tuple(index for index in needed_indexes if index < head.size)
         return replace(
             head, receipted_size=prefix.size, missing_indexes=indexes[: shard.MAX_MISSING_INDEX_COUNT]
