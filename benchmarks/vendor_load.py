@@ -171,7 +171,10 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
             pipe.recv()
         start_round(arguments, nodes, index)
         counters = read_counters(nodes)
-        with throttle_replica(nodes, arguments.slow_replica_share), measure_releases() as small_releases:
+        with (
+            throttle_replicas(nodes, arguments.slow_replica_count, arguments.slow_replica_share),
+            measure_releases() as small_releases,
+        ):
             seconds = [each for reply in call_clients(time.time()) for each in reply]
         summary = {"sites": arguments.sites, "finished": len(seconds)}
         if seconds and arguments.step != "idle":
@@ -219,8 +222,8 @@ def limit_cores(nodes: Sequence[NodeStatus], core_counts: dict[str, int]) -> Non
 
 
 @contextlib.contextmanager
-def throttle_replica(nodes: Sequence[NodeStatus], share: float) -> Iterator[None]:
-    """Let the first shard replica run for only `share` of each period, as beside a busy neighbour."""
+def throttle_replicas(nodes: Sequence[NodeStatus], count: int, share: float) -> Iterator[None]:
+    """Let the first `count` shard replicas run for only `share` of each period, as on busy machines."""
 
     def alternate_signals(pid: int) -> None:
         while not is_finished.wait(share * THROTTLE_PERIOD_SECONDS):
@@ -229,8 +232,7 @@ def throttle_replica(nodes: Sequence[NodeStatus], share: float) -> Iterator[None
             os.killpg(pid, signal.SIGCONT)
 
     is_finished = threading.Event()
-    if share < 1:
-        pid = next(node.pid for node in nodes if node.role == "aggregator")
+    for pid in [node.pid for node in nodes if node.role == "aggregator" and share < 1][:count]:
         threading.Thread(target=alternate_signals, args=[pid]).start()
     try:
         yield
@@ -271,6 +273,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shard-cores", type=int, default=0, help="shared by all measured shard replicas")
     parser.add_argument("--witness-cores", type=int, default=0, help="shared by all measured witnesses")
     parser.add_argument("--slow-replica-share", type=float, default=1, help="of its time that one may run")
+    parser.add_argument("--slow-replica-count", type=int, default=1, help="the replicas with that share")
     parser.add_argument("--clients", type=int, default=min(8, len(os.sched_getaffinity(0))), help="processes")
     parser.add_argument("--deliveries", type=int, default=20, help="of each site in one round")
     parser.add_argument("--releases", type=int, default=1, help="in each of those deliveries")

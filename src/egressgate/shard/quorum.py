@@ -22,6 +22,7 @@ from egressgate.shard.snapshot import ROSTERS_ORIGIN, Snapshot
 from egressgate.shard.store import ShardStore
 
 # After this time the client is told to retry. The records that were exchanged stay, so retries add up.
+# A round of a replica that is short of CPU time gets up to `MAX_CONFIRMATION_SECONDS` more.
 CONFIRM_TIMEOUT_SECONDS = 2.0
 DIVERGENCE_REASON = "the shard's replicas hold conflicting branches of this site's log"
 
@@ -114,7 +115,7 @@ class _Round:
         ]
         self._quorum.rounds[self] = None
         try:
-            await self.changes.wait_until(self._is_finished, deadline - loop.time())
+            await self.changes.confirm_stall(self._is_finished, deadline - loop.time())
         finally:
             del self._quorum.rounds[self]
             for task in tasks:

@@ -7,6 +7,7 @@ from egressgate.transport import heartbeats
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Response
 from egressgate.transport.reply_writer import ReplyWriter
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CONFIRMATION_SECONDS
 
 # Heartbeats are as frequent as this total rate allows, so their cost does not grow with the queue.
 HEARTBEATS_PER_SECOND = 500
@@ -17,6 +18,9 @@ PROBE_COUNT = 2
 PROBE_INTERVAL_SECONDS = 0.5
 PAUSE_SECONDS = 1.5  # Covers a client's hedge to an idle replica, with its handshake.
 PROBE_GROWTH_FACTOR = 8
+# A heartbeat's timeout includes this multiple of the recent lateness of heartbeats. A starved server would
+# otherwise miss its timeouts, and each client would add a copy and a handshake (journal/starved-shard.md).
+LATENESS_FACTOR = 4
 
 _HEADS = {  # By whether the body is chunked.
     is_chunked: encode_head("HTTP/1.1 202 Accepted", heartbeats.DEFERRED_HEADERS | framing)
@@ -40,6 +44,8 @@ class QueuedResponses:
         self.loop = asyncio.get_running_loop()
         self._responses: dict[HeartbeatTimer, None] = {}  # Oldest first. Each is paused only once.
         self._timer: asyncio.TimerHandle | None = None
+        self._lateness_seconds = 0.0  # The largest recent one.
+        self._lateness_expiry_time = 0.0
 
     def add_response(self, response: "HeartbeatTimer") -> None:
         self._responses[response] = None
@@ -50,6 +56,13 @@ class QueuedResponses:
 
     def get_interval_seconds(self) -> float:
         return compute_heartbeat_interval(len(self._responses))
+
+    def update_margin(self, lateness_seconds: float) -> float:
+        """Record the lateness of one heartbeat, and return the seconds to add to its timeout."""
+        if lateness_seconds > self._lateness_seconds or self.loop.time() > self._lateness_expiry_time:
+            self._lateness_seconds = lateness_seconds
+            self._lateness_expiry_time = self.loop.time() + LIVE_SERVER_OVERDUE_SECONDS
+        return min(LATENESS_FACTOR * self._lateness_seconds, MAX_CONFIRMATION_SECONDS)
 
     def pause_responses(self, count: int) -> None:
         for _ in range(min(count, len(self._responses))):
@@ -69,13 +82,13 @@ class HeartbeatTimer:
         self._queued = queued
         self._send_heartbeat = send_heartbeat
         queued.add_response(self)
-        self._repeat_heartbeat()
+        self._repeat_heartbeat(queued.loop.time())
 
     def pause_heartbeats(self) -> None:
         self.stop_heartbeats()
         self._send_heartbeat(MIN_INTERVAL_SECONDS)  # It replaces the timeout of the previous one.
         self._is_paused = True
-        self._timer = self._queued.loop.call_later(PAUSE_SECONDS, self._repeat_heartbeat)
+        self._schedule_heartbeat(PAUSE_SECONDS)
 
     def stop_heartbeats(self) -> None:
         self._queued.remove_response(self)
@@ -86,10 +99,15 @@ class HeartbeatTimer:
         if self._is_paused:
             self._queued.pause_responses(PROBE_GROWTH_FACTOR)
 
-    def _repeat_heartbeat(self) -> None:
+    def _repeat_heartbeat(self, due_time: float) -> None:
         interval_seconds, self._is_paused = self._queued.get_interval_seconds(), False
-        self._send_heartbeat(2 * interval_seconds)  # The timers of an overloaded server fire late.
-        self._timer = self._queued.loop.call_later(interval_seconds, self._repeat_heartbeat)
+        margin_seconds = self._queued.update_margin(max(self._queued.loop.time() - due_time, 0.0))
+        self._send_heartbeat(2 * interval_seconds + margin_seconds)
+        self._schedule_heartbeat(interval_seconds)
+
+    def _schedule_heartbeat(self, delay_seconds: float) -> None:
+        loop = self._queued.loop
+        self._timer = loop.call_later(delay_seconds, self._repeat_heartbeat, loop.time() + delay_seconds)
 
 
 class DeferredResponse:
