@@ -80,10 +80,12 @@ def test_running_vendor_moves_its_files_and_then_merges_and_erases_them(
     assert summary["size_bytes"] < PAYLOAD_SIZE_BYTES
     assert "must supply" in run_cli("node", "verify-backup", backup).stdout
 
-    window = TODAY - datetime.timedelta(days=2)
-    cluster.run_as("owner", "policy", "erase", "--to", window, "--yes")
-    wait_until(lambda: all(str(TODAY - datetime.timedelta(days=1)) in path for path in list_objects(minio)))
-    assert sum(list_objects(minio).values()) == PAYLOAD_SIZE_BYTES
+    # Two replicas may each have moved the retained file.
+    retained_label = f"/_{TODAY - datetime.timedelta(days=1)}/"
+    retained_objects = {path: size for path, size in list_objects(minio).items() if retained_label in path}
+    cluster.run_as("owner", "policy", "erase", "--to", TODAY - datetime.timedelta(days=2), "--yes")
+    wait_until(lambda: all(retained_label in path for path in list_objects(minio)))
+    assert list_objects(minio) == retained_objects and sum(retained_objects.values()) >= PAYLOAD_SIZE_BYTES
 
 
 def test_refusing_store_delays_the_receipt_and_no_message_has_a_credential(
