@@ -12,6 +12,7 @@ import collections
 import math
 import socket
 
+from egressgate.limits import CHUNK_SIZE_BYTES
 from egressgate.transport.sockets import (
     UNLIMITED_BYTES_PER_SECOND,
     TransferState,
@@ -27,7 +28,8 @@ from egressgate.transport.timing import (
 
 # Of the delivery rate, during a congestion; of the limit, in each interval without one.
 DECREASE_FACTOR, INCREASE_FACTOR = 0.9, 1.1
-MAX_LOST_FRACTION = 0.02  # Of the bytes that were sent during the samples.
+# Of the bytes that were sent during the samples, and at least of a chunk. A few lost packets prove nothing.
+MAX_LOST_FRACTION = 0.04
 # Other traffic may keep a queue full, and would otherwise take the whole link.
 MIN_LIMIT_BYTES_PER_SECOND = 250e3
 _SAMPLE_COUNT = 4
@@ -56,7 +58,7 @@ class PacingLimit:
         if now <= start_time:
             return
         lost_bytes = state.retransmitted_bytes - start.retransmitted_bytes
-        has_loss = lost_bytes > MAX_LOST_FRACTION * (state.sent_bytes - start.sent_bytes)
+        has_loss = lost_bytes > MAX_LOST_FRACTION * max(state.sent_bytes - start.sent_bytes, CHUNK_SIZE_BYTES)
         max_delay_seconds = MAX_QUEUE_DELAY_SECONDS if has_loss else self._max_lossless_delay_seconds
         if state.round_trip_seconds > state.min_round_trip_seconds + max_delay_seconds:
             # `acknowledged_bytes` jumps after a retransmission, and the burst at that rate would be lost too.

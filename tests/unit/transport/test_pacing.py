@@ -94,7 +94,7 @@ def build_state(
     ("bytes_per_second", "delay_seconds", "lost_fraction", "avoids_queue", "expected_limit"),
     [
         pytest.param(10e6, 0.04, 0.1, False, 9e6, id="overflowing queue"),
-        pytest.param(1000, 0.04, 0.1, False, upload_pacer.MIN_LIMIT_BYTES_PER_SECOND, id="least limit"),
+        pytest.param(100e3, 0.04, 0.1, False, upload_pacer.MIN_LIMIT_BYTES_PER_SECOND, id="least limit"),
         pytest.param(10e6, 0.005, 0.1, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="random loss"),
         pytest.param(10e6, 0.5, 0.01, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="other traffic"),
         pytest.param(10e6, 0.1, 0, True, 9e6, id="short upload and a long queue"),
@@ -237,3 +237,11 @@ def test_link_is_lossy_only_by_retransmissions_before_the_last_acknowledgement(
         retransmitted_bytes=retransmitted_bytes,
     )
     assert uvloop.run(read_is_lossy()) == is_lossy
+
+
+def test_random_loss_of_one_percent_beside_jitter_does_not_limit_a_slow_start() -> None:
+    (limit := upload_pacer.PacingLimit()).start_request(0, avoids_queue=False)
+    for index in range(100):
+        state = build_state(10 * index * 1448, 0.05)._replace(retransmitted_bytes=index // 10 * 1448)
+        limit.record_state(state, index * PACING_INTERVAL_SECONDS)
+    assert limit.bytes_per_second == sockets.UNLIMITED_BYTES_PER_SECOND
