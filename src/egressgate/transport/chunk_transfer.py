@@ -96,7 +96,7 @@ async def deliver_files(
         loop.time(),
         record_progress,
         is_url_suspect,
-        avoids_queue=is_short and path.is_distant(),
+        is_short_upload=is_short,
     )
     max_range_length = min(upload.max_range_length for upload in uploads)
     window = DeliveryWindow(path, [upload.chunk_count for upload in uploads], max_range_length)

@@ -187,7 +187,7 @@ async def _call_group(
         http = attempt.bind_client(paths[attempt.via])
         if route is not None:
             route.url, route.monitor = attempt.target, attempt.monitor
-            route.size_bytes, attempt.monitor.avoids_queue = len(call.request.body), route.avoids_queue
+            route.size_bytes, attempt.monitor.is_short_upload = len(call.request.body), route.is_short_upload
         if negotiator is None:
             sent_call = call
             response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)

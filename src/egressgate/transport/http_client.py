@@ -93,7 +93,7 @@ class PooledHttpClient:
             if request.monitor is not None:
                 monitor.read_progress = connection.track_progress(has_proxy=route.proxy_url is not None)
             exchange = connection.send_message(
-                head, request.body, deadline, avoids_queue=monitor.avoids_queue
+                head, request.body, deadline, is_short_upload=monitor.is_short_upload
             )
             progress = monitor.read_progress() if connection.detector.probe_time < math.inf else None
             if progress and progress.loss_time < now + MIN_OVERDUE_SECONDS:

@@ -57,7 +57,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         return get_peer_identity(self.transport)
 
     def send_message(
-        self, head: bytes, body: bytes, deadline: float, *, avoids_queue: bool = False
+        self, head: bytes, body: bytes, deadline: float, *, is_short_upload: bool = False
     ) -> asyncio.Future[Response]:
         if not self.is_parsing or self.transport.is_closing():
             raise ConnectionResetError("the server closed the connection")
@@ -70,7 +70,7 @@ class ClientConnection(MessageReader[HttpResponseParser]):
         if len(body) >= CHUNK_SIZE_BYTES:
             self._is_paced = enable_pacing(self.detector.socket)
             if self._is_paced:
-                self._pacer.start_pacing(avoids_queue=avoids_queue)
+                self._pacer.start_pacing(is_short_upload=is_short_upload)
         return response
 
     def get_wait_start_time(self) -> float:

@@ -105,7 +105,7 @@ class RequestMonitor:
     # Set by the caller. The client calls it at a heartbeat, and if `loss_time` is unusually early.
     wake_caller: Callable[[], None] = lambda: None
     closes_on_cancel: bool = False  # Set by the caller. Otherwise the connection is kept for a later request.
-    avoids_queue: bool = False  # Set by the caller. See `upload_pacer`.
+    is_short_upload: bool = False  # Set by the caller. See `upload_pacer`.
 
 
 class StaleConnectionError(UnavailableError):

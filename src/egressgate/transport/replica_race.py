@@ -42,7 +42,7 @@ class RangeRoute:
     url: str = ""  # Of its newest attempt, and finally of its reply.
     monitor: RequestMonitor = field(default_factory=RequestMonitor)
     size_bytes: float = math.inf  # Of its body.
-    avoids_queue: bool = False  # The sender passes it to `monitor`.
+    is_short_upload: bool = False  # The sender passes it to `monitor`.
     is_repeated: bool = False  # Its sender has started again, so its latency does not describe the path.
 
 
@@ -75,7 +75,7 @@ class ReplicaRace:
         record_progress: Callable[[], None] = lambda: None,
         is_url_suspect: Callable[[str], bool] = lambda _: False,
         *,
-        avoids_queue: bool = False,
+        is_short_upload: bool = False,
     ) -> None:
         """`record_progress` is called whenever a request is seen to be alive.
 
@@ -86,7 +86,7 @@ class ReplicaRace:
         self._round_trip_seconds = round_trip_seconds
         self._record_progress = record_progress
         self._is_url_suspect = is_url_suspect
-        self._avoids_queue = avoids_queue
+        self._is_short_upload = is_short_upload
         # A slow start takes this long, so no shorter time says anything against a replica.
         self._min_delay_seconds = MIN_CHUNK_OVERDUE_SECONDS / 2 + CHUNK_LATENCY_FACTOR * round_trip_seconds
         self._trial_time = now + self._min_delay_seconds
@@ -107,7 +107,7 @@ class ReplicaRace:
                     interval_seconds = MAX_CHUNK_OVERDUE_SECONDS if self._proof_factor > 1 else math.inf
                     request.next_trial_time = start_time + interval_seconds
         route = RangeRoute(tuple(urls), is_raced=chunk_count > 0 and not is_trial, url=urls[0])
-        route.avoids_queue = self._avoids_queue
+        route.is_short_upload = self._is_short_upload
         if chunk_count:
             self._requests[route] = _RunningRequest(route.url, chunk_count, start_time, start_time)
         return route

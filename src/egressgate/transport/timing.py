@@ -86,6 +86,8 @@ PACING_INTERVAL_SECONDS = 0.05
 MAX_QUEUE_DELAY_SECONDS = 0.01
 # Without lost packets, only this excess does, which is more than the jitter of usual links.
 MAX_JITTER_SECONDS = 0.08
+# Beyond this round trip, a slow start or the repair of a loss takes over half a second.
+MAX_NEAR_ROUND_TRIP_SECONDS = 0.1
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Uploads that have not advanced for this long are stalled. It exceeds a few of TCP's retransmission delays.

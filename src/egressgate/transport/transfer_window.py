@@ -11,6 +11,7 @@ from egressgate.limits import (
     MAX_RANGE_CHUNK_COUNT,
     MAX_TOTALS_RANGE_CHUNK_COUNT,
 )
+from egressgate.transport.timing import MAX_NEAR_ROUND_TRIP_SECONDS
 
 # The second request keeps the link busy while the reply to the first one returns.
 INITIAL_REQUEST_COUNT = 2
@@ -176,7 +177,7 @@ class DeliveryPath:
 
     def is_distant(self) -> bool:
         """Further connections then shorten a slow start, and keep their share of a busy link."""
-        return SLOW_START_ROUND_TRIP_COUNT * self.round_trip_seconds > MIN_REMAINDER_SECONDS / 2
+        return self.round_trip_seconds > MAX_NEAR_ROUND_TRIP_SECONDS
 
     def count_connections(self, chunk_count: int) -> int:
         """Return the number of requests with which an upload of `chunk_count` chunks starts."""

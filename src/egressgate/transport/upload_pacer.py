@@ -4,12 +4,12 @@ BBR ignores loss, so a fleet's burst makes each site send a sixth of its bytes t
 both retransmissions and a queue, it therefore sends below its delivery rate. Neither alone shows congestion:
 a link may lose packets at random, and jitter looks like a queue.
 
-A short upload on a distant path has no time to repair a loss. It `avoids_queue`: a long one alone slows it.
+A short upload has little time to repair a loss, and little to lose by the limit. So one retransmission
+suffices for it, and on a distant path a long queue alone does.
 """
 
 import asyncio
 import collections
-import math
 import socket
 
 from egressgate.limits import CHUNK_SIZE_BYTES
@@ -21,6 +21,7 @@ from egressgate.transport.sockets import (
 )
 from egressgate.transport.timing import (
     MAX_JITTER_SECONDS,
+    MAX_NEAR_ROUND_TRIP_SECONDS,
     MAX_QUEUE_DELAY_SECONDS,
     PACING_INTERVAL_SECONDS,
     STALE_RATE_SECONDS,
@@ -40,27 +41,24 @@ class PacingLimit:
 
     def __init__(self) -> None:
         self.bytes_per_second: float = UNLIMITED_BYTES_PER_SECOND
-        self._max_lossless_delay_seconds = math.inf
+        self._is_short_upload = False
         self._samples: collections.deque[tuple[float, TransferState]] = collections.deque(
             maxlen=_SAMPLE_COUNT
         )
 
-    def start_request(self, now: float, *, avoids_queue: bool) -> None:
+    def start_request(self, now: float, *, is_short_upload: bool) -> None:
         """The pause before a request says nothing about the rate. After a long one, the limit is stale."""
         if self._samples and now >= self._samples[-1][0] + STALE_RATE_SECONDS:
             self.bytes_per_second = UNLIMITED_BYTES_PER_SECOND
         self._samples.clear()
-        self._max_lossless_delay_seconds = MAX_JITTER_SECONDS if avoids_queue else math.inf
+        self._is_short_upload = is_short_upload
 
     def record_state(self, state: TransferState, now: float) -> None:
         self._samples.append((now, state))
         start_time, start = self._samples[0]
         if now <= start_time:
             return
-        lost_bytes = state.retransmitted_bytes - start.retransmitted_bytes
-        has_loss = lost_bytes > MAX_LOST_FRACTION * max(state.sent_bytes - start.sent_bytes, CHUNK_SIZE_BYTES)
-        max_delay_seconds = MAX_QUEUE_DELAY_SECONDS if has_loss else self._max_lossless_delay_seconds
-        if state.round_trip_seconds > state.min_round_trip_seconds + max_delay_seconds:
+        if self._is_congested(start, state):
             # `acknowledged_bytes` jumps after a retransmission, and the burst at that rate would be lost too.
             # The kernel's rate covers a whole round trip, so it lags behind a slow start.
             rate = (state.delivered_bytes - start.delivered_bytes) / (now - start_time)
@@ -68,6 +66,15 @@ class PacingLimit:
             self.bytes_per_second = max(DECREASE_FACTOR * rate, MIN_LIMIT_BYTES_PER_SECOND)
         else:
             self.bytes_per_second = min(INCREASE_FACTOR * self.bytes_per_second, UNLIMITED_BYTES_PER_SECOND)
+
+    def _is_congested(self, start: TransferState, end: TransferState) -> bool:
+        lost_bytes = end.retransmitted_bytes - start.retransmitted_bytes
+        max_lost_bytes = MAX_LOST_FRACTION * max(end.sent_bytes - start.sent_bytes, CHUNK_SIZE_BYTES)
+        delay_seconds = end.round_trip_seconds - end.min_round_trip_seconds
+        if lost_bytes > (0 if self._is_short_upload else max_lost_bytes):
+            return delay_seconds > MAX_QUEUE_DELAY_SECONDS
+        is_distant = end.min_round_trip_seconds > MAX_NEAR_ROUND_TRIP_SECONDS
+        return self._is_short_upload and is_distant and delay_seconds > MAX_JITTER_SECONDS
 
 
 class UploadPacer:
@@ -78,8 +85,8 @@ class UploadPacer:
         self._limit = PacingLimit()
         self._timer: asyncio.TimerHandle | None = None
 
-    def start_pacing(self, *, avoids_queue: bool) -> None:
-        self._limit.start_request(asyncio.get_running_loop().time(), avoids_queue=avoids_queue)
+    def start_pacing(self, *, is_short_upload: bool) -> None:
+        self._limit.start_request(asyncio.get_running_loop().time(), is_short_upload=is_short_upload)
         self._update_limit()
 
     def stop_pacing(self) -> None:

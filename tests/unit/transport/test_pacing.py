@@ -85,18 +85,19 @@ def build_state(
         sent_bytes=delivered_bytes,
         retransmitted_bytes=lost_fraction * delivered_bytes,
         has_unacknowledged_data=True,
-        round_trip_seconds=0.02 + delay_seconds,
-        min_round_trip_seconds=0.02,
+        round_trip_seconds=0.15 + delay_seconds,
+        min_round_trip_seconds=0.15,
     )
 
 
 @pytest.mark.parametrize(
-    ("bytes_per_second", "delay_seconds", "lost_fraction", "avoids_queue", "expected_limit"),
+    ("bytes_per_second", "delay_seconds", "lost_fraction", "is_short_upload", "expected_limit"),
     [
         pytest.param(10e6, 0.04, 0.1, False, 9e6, id="overflowing queue"),
         pytest.param(100e3, 0.04, 0.1, False, upload_pacer.MIN_LIMIT_BYTES_PER_SECOND, id="least limit"),
         pytest.param(10e6, 0.005, 0.1, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="random loss"),
         pytest.param(10e6, 0.5, 0.01, False, sockets.UNLIMITED_BYTES_PER_SECOND, id="other traffic"),
+        pytest.param(10e6, 0.04, 0.01, True, 9e6, id="short upload and one loss"),
         pytest.param(10e6, 0.1, 0, True, 9e6, id="short upload and a long queue"),
         pytest.param(10e6, 0.07, 0, True, sockets.UNLIMITED_BYTES_PER_SECOND, id="short upload and jitter"),
     ],
@@ -105,10 +106,10 @@ def test_limit_is_below_the_delivery_rate_only_during_a_congestion(
     bytes_per_second: float,
     delay_seconds: float,
     lost_fraction: float,
-    avoids_queue: bool,
+    is_short_upload: bool,
     expected_limit: float,
 ) -> None:
-    (limit := upload_pacer.PacingLimit()).start_request(0, avoids_queue=avoids_queue)
+    (limit := upload_pacer.PacingLimit()).start_request(0, is_short_upload=is_short_upload)
     for now in range(3):
         limit.record_state(build_state(now * bytes_per_second, delay_seconds, lost_fraction), now)
     assert limit.bytes_per_second == pytest.approx(expected_limit)
@@ -126,13 +127,13 @@ def test_limit_ends_with_its_request_and_returns_for_the_next_one_of_that_upload
             return rate < sockets.UNLIMITED_BYTES_PER_SECOND
 
         with socket.socket() as tcp_socket:
-            (pacer := upload_pacer.UploadPacer(tcp_socket)).start_pacing(avoids_queue=False)
+            (pacer := upload_pacer.UploadPacer(tcp_socket)).start_pacing(is_short_upload=False)
             await asyncio.sleep(1)
             steps = [is_limited()]
             pacer.stop_pacing()
             await asyncio.sleep(pause_seconds)
             steps.append(is_limited())
-            pacer.start_pacing(avoids_queue=False)
+            pacer.start_pacing(is_short_upload=False)
             return [*steps, is_limited()]
 
     monkeypatch.setattr(
@@ -142,11 +143,11 @@ def test_limit_ends_with_its_request_and_returns_for_the_next_one_of_that_upload
 
 
 @pytest.mark.parametrize(
-    ("chunk_count", "round_trip_seconds", "avoids_queue"),
-    [(9, 0.25, True), (9, 0.02, False), (40, 0.25, False)],
+    ("chunk_count", "round_trip_seconds", "is_short_upload"),
+    [(9, 0.25, True), (9, 0.02, True), (40, 0.25, False)],
 )
-def test_only_a_short_upload_on_a_distant_path_avoids_a_queue(
-    monkeypatch: pytest.MonkeyPatch, chunk_count: int, round_trip_seconds: float, avoids_queue: bool
+def test_pacing_knows_whether_an_upload_is_short(
+    monkeypatch: pytest.MonkeyPatch, chunk_count: int, round_trip_seconds: float, is_short_upload: bool
 ) -> None:
     async def accept_request(_: Request) -> Response:
         return Response(200, Call(endpoint, Text("stored"), None).request.body)
@@ -177,11 +178,11 @@ def test_only_a_short_upload_on_a_distant_path_avoids_a_queue(
     monkeypatch.setattr(sockets, "MIN_PACED_ROUND_TRIP_SECONDS", 0)
     monkeypatch.setattr(upload_pacer.UploadPacer, "start_pacing", start_pacing := mock.Mock())
     uvloop.run(upload_files())
-    assert {call.kwargs["avoids_queue"] for call in start_pacing.call_args_list} == {avoids_queue}
+    assert {call.kwargs["is_short_upload"] for call in start_pacing.call_args_list} == {is_short_upload}
 
 
 @pytest.mark.parametrize(
-    ("avoids_queue", "jitter_factor"),
+    ("is_short_upload", "jitter_factor"),
     [
         (False, 1),
         (False, 4),
@@ -189,9 +190,9 @@ def test_only_a_short_upload_on_a_distant_path_avoids_a_queue(
         pytest.param(True, 4, marks=pytest.mark.xfail(strict=True, reason="it takes the jitter for a queue")),
     ],
 )
-def test_jitter_without_a_queue_does_not_limit_an_upload(avoids_queue: bool, jitter_factor: int) -> None:
+def test_jitter_without_a_queue_does_not_limit_an_upload(is_short_upload: bool, jitter_factor: int) -> None:
     limit, bytes_per_second = upload_pacer.PacingLimit(), 10e6
-    limit.start_request(0, avoids_queue=avoids_queue)
+    limit.start_request(0, is_short_upload=is_short_upload)
     delivered_bytes = 0.0
     for index, round_trip_seconds in enumerate([0.06, 0.09, 0.04, 0.08] * 10):
         limit.record_state(
@@ -240,8 +241,15 @@ def test_link_is_lossy_only_by_retransmissions_before_the_last_acknowledgement(
 
 
 def test_random_loss_of_one_percent_beside_jitter_does_not_limit_a_slow_start() -> None:
-    (limit := upload_pacer.PacingLimit()).start_request(0, avoids_queue=False)
+    (limit := upload_pacer.PacingLimit()).start_request(0, is_short_upload=False)
     for index in range(100):
         state = build_state(10 * index * 1448, 0.05)._replace(retransmitted_bytes=index // 10 * 1448)
         limit.record_state(state, index * PACING_INTERVAL_SECONDS)
+    assert limit.bytes_per_second == sockets.UNLIMITED_BYTES_PER_SECOND
+
+
+def test_jitter_never_limits_a_short_upload_on_a_near_path() -> None:
+    (limit := upload_pacer.PacingLimit()).start_request(0, is_short_upload=True)
+    for now in range(3):
+        limit.record_state(build_state(now * 10e6, 0.5)._replace(min_round_trip_seconds=0.02), now)
     assert limit.bytes_per_second == sockets.UNLIMITED_BYTES_PER_SECOND
