@@ -84,8 +84,8 @@ STALE_RATE_SECONDS = 5.0
 # a queue.
 PACING_INTERVAL_SECONDS = 0.05
 MAX_QUEUE_DELAY_SECONDS = 0.01
-# Without lost packets, only this excess does, which is more than the jitter of usual links.
-MAX_JITTER_SECONDS = 0.08
+# A short upload yields to this excess without any loss. With less, distant sites would yield too.
+MAX_SHORT_UPLOAD_DELAY_SECONDS = 0.03
 # Beyond this round trip, a slow start or the repair of a loss takes over half a second.
 MAX_NEAR_ROUND_TRIP_SECONDS = 0.1
 # The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.

@@ -4,8 +4,8 @@ BBR ignores loss, so a fleet's burst makes each site send a sixth of its bytes t
 both retransmissions and a queue, it therefore sends below its delivery rate. Neither alone shows congestion:
 a link may lose packets at random, and jitter looks like a queue.
 
-A short upload has little time to repair a loss, and little to lose by the limit. So one retransmission
-suffices for it, and on a distant path a long queue alone does.
+A short upload has little to lose by the limit, and yields to a queue alone. A near site sees that first, and
+so spares distant ones, which have no time to repair a loss.
 """
 
 import asyncio
@@ -20,9 +20,8 @@ from egressgate.transport.sockets import (
     read_transfer_state,
 )
 from egressgate.transport.timing import (
-    MAX_JITTER_SECONDS,
-    MAX_NEAR_ROUND_TRIP_SECONDS,
     MAX_QUEUE_DELAY_SECONDS,
+    MAX_SHORT_UPLOAD_DELAY_SECONDS,
     PACING_INTERVAL_SECONDS,
     STALE_RATE_SECONDS,
 )
@@ -68,13 +67,12 @@ class PacingLimit:
             self.bytes_per_second = min(INCREASE_FACTOR * self.bytes_per_second, UNLIMITED_BYTES_PER_SECOND)
 
     def _is_congested(self, start: TransferState, end: TransferState) -> bool:
+        delay_seconds = end.round_trip_seconds - end.min_round_trip_seconds
+        if self._is_short_upload:
+            return delay_seconds > MAX_SHORT_UPLOAD_DELAY_SECONDS
         lost_bytes = end.retransmitted_bytes - start.retransmitted_bytes
         max_lost_bytes = MAX_LOST_FRACTION * max(end.sent_bytes - start.sent_bytes, CHUNK_SIZE_BYTES)
-        delay_seconds = end.round_trip_seconds - end.min_round_trip_seconds
-        if lost_bytes > (0 if self._is_short_upload else max_lost_bytes):
-            return delay_seconds > MAX_QUEUE_DELAY_SECONDS
-        is_distant = end.min_round_trip_seconds > MAX_NEAR_ROUND_TRIP_SECONDS
-        return self._is_short_upload and is_distant and delay_seconds > MAX_JITTER_SECONDS
+        return lost_bytes > max_lost_bytes and delay_seconds > MAX_QUEUE_DELAY_SECONDS
 
 
 class UploadPacer:
