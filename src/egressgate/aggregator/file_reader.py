@@ -10,7 +10,13 @@ from msgspec.structs import asdict
 
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.api.vendor import MAX_SITE_CHUNK_COUNT, READ_SITE_CHUNKS, SiteChunksRequest
-from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    InputError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.lineage.algorithms import is_wide_update
@@ -168,21 +174,28 @@ async def copy_bytes(
     origin, generation, index, file = source
 
     async def copy_range(chunks: range) -> None:
+        is_long = len(chunks) > MAX_RANGE_CHUNK_COUNT
         request = SiteChunksRequest(
-            origin=origin, generation=generation, index=index, start=chunks.start, end=chunks.stop
+            origin=origin,
+            generation=generation,
+            index=index,
+            start=chunks.start,
+            end=chunks.stop,
+            skips_digests=is_long,
         )
         try:
             data = (await group.call(READ_SITE_CHUNKS, request, timeout_seconds)).data
-        except InputError as error:
-            # A replica of 0.6.0 refuses a longer range than MAX_RANGE_CHUNK_COUNT.
-            if type(error) is not InputError or len(chunks) <= MAX_RANGE_CHUNK_COUNT:
+            if data:
+                file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
+        except (InputError, VerificationError) as error:
+            # A replica of 0.6.0 refuses a long range, and a later one has not checked it.
+            if not is_long or isinstance(error, AuthorizationError | NotFoundError):
                 raise
             for start in range(0, len(chunks), MAX_RANGE_CHUNK_COUNT):
                 await copy_range(chunks[start : start + MAX_RANGE_CHUNK_COUNT])
             return
         if not data:
             raise NotFoundError(f"its mirror lacks the payload of entry {index} of generation {generation}")
-        file.verify_chunks(chunks.start, require_chunk_count(chunks, data))
         offset = file.locate_chunks(chunks).start - offsets.start
         write_bytes(max(offset, 0), memoryview(data)[max(-offset, 0) : len(offsets) - offset])
 

@@ -101,12 +101,14 @@ class RangesPage(Message, frozen=True, kw_only=True):
     leaves: list[list[Leaf]]
 
 
-class SiteChunksRequest(Message, frozen=True, kw_only=True):
+class SiteChunksRequest(Message, frozen=True, kw_only=True, omit_defaults=True):
     origin: str  # `Enrolment.origin`.
     generation: Count
     index: Count  # Of a release that has a payload file.
     start: ChunkIndex
     end: ChunkIndex
+    # The reader checks the chunks, and asks for damaged ones again without this, which starts their repair.
+    skips_digests: bool = False
 
 
 class SiteChunks(Message, frozen=True, kw_only=True):

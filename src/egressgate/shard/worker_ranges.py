@@ -42,14 +42,22 @@ async def write_range(
 
 
 async def read_verified_range(
-    store: RangeStore, grant: ReadGrant, chunks: range, *, raises_silence: bool = False
+    store: RangeStore,
+    grant: ReadGrant,
+    chunks: range,
+    *,
+    raises_silence: bool = False,
+    skips_digests: bool = False,
 ) -> bytes:
     """Return nothing unless a complete file has them intact. Only the state process can tell why not.
 
-    With `raises_silence`, a silent object store is an error.
+    With `raises_silence`, a silent object store is an error. With `skips_digests`, the reader checks them.
     """
     try:
         data = await store.read_range(grant, chunks)
+        if skips_digests:
+            offsets = grant.file.locate_chunks(chunks)
+            return data if len(data) == offsets.stop - offsets.start else b""
         if await verify_in_steps(grant.file, chunks.start, memoryview(data)) == chunks:
             return data
     except (OSError, ObjectStoreError, VerificationError) as error:

@@ -56,7 +56,9 @@ class ReadHandler:
             return SiteChunks(data=b"")
         # The operator asks the other nodes itself, and must get the cause before its timeout.
         chunks = range(message.start, message.end)
-        if data := await read_verified_range(self._store, grant, chunks, raises_silence=True):
+        if data := await read_verified_range(
+            self._store, grant, chunks, raises_silence=True, skips_digests=message.skips_digests
+        ):
             self._operator_bytes += len(data)
             return SiteChunks(data=data)
         return await call_as_client(self._fallback)

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 from unittest import mock
 
+import msgspec
 import pytest
 
 from egressgate.aggregator import file_reader
@@ -99,8 +100,7 @@ async def test_only_the_loss_of_the_missing_file_makes_a_version_unverifiable(ve
                 await recompute_version(vendor.session)
 
 
-@simulate_vendor(site_count=1)
-async def test_long_range_is_read_from_a_replica_of_0_6_0(vendor):
+async def copy_long_ranges(vendor, before_copy=lambda _file: None):
     (site,), value_count = vendor.sites, 400_000
     site.activate_format().approve_plan(WIDE_PLAN_TOML.replace(b"40000", b"%d" % value_count))
     site.append_leaf(site.build_release("update", START_DATE, list(range(value_count)), as_file=True))
@@ -117,6 +117,30 @@ async def test_long_range_is_read_from_a_replica_of_0_6_0(vendor):
 
     group = ShardClient(vendor.session.http, vendor.session.get_shard_urls(enrolment.mirror))
     source = file_reader.ReleaseFile(enrolment.origin, 0, index, file)
-    with mock.patch.object(vendor_api, "MAX_SITE_CHUNK_COUNT", MAX_RANGE_CHUNK_COUNT):
-        await file_reader.copy_bytes(group, source, offsets, write_bytes, 10, window)
+    before_copy(file)
+    await file_reader.copy_bytes(group, source, offsets, write_bytes, 10, window)
     assert copied == payload[5:]
+
+
+@simulate_vendor(site_count=1)
+async def test_long_range_is_read_from_a_replica_of_0_6_0(vendor):
+    with contextlib.ExitStack() as patches:
+        limit = mock.patch.object(vendor_api, "MAX_SITE_CHUNK_COUNT", MAX_RANGE_CHUNK_COUNT)
+        await copy_long_ranges(vendor, lambda _: patches.enter_context(limit))
+
+
+@simulate_vendor(site_count=1)
+async def test_damage_in_a_long_range_is_repaired_and_not_blamed_on_the_site(vendor):
+    def damage_other_chunk_of_each_copy(file):
+        paths = [(node.drive, path) for node in vendor.shards[0] for path in node.drive.files]
+        copies = [(drive, path) for drive, path in paths if path.endswith(file.name)]
+        assert len(copies) > 1
+        for chunk_index, (drive, path) in enumerate(copies):
+            drive.flip_bit(path, 8 * (chunk_index * CHUNK_SIZE_BYTES + 100))
+
+    await copy_long_ranges(vendor, damage_other_chunk_of_each_copy)
+
+
+def test_request_for_a_short_range_has_only_the_fields_of_0_6_0():
+    request = vendor_api.SiteChunksRequest(origin="site", generation=0, index=1, start=0, end=1)
+    assert set(msgspec.to_builtins(request)) == {"origin", "generation", "index", "start", "end"}
