@@ -6,7 +6,7 @@ needs several round trips to reach its rate, so a distant site starts on more. S
 
 import math
 
-from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
+from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT, MAX_RANGE_CHUNK_COUNT, MIN_LONG_UPLOAD_CHUNK_COUNT
 from egressgate.transport.transfer_window import (
     FAST_REQUEST_COUNT,
     INITIAL_REQUEST_COUNT,
@@ -36,7 +36,8 @@ class PullWindow(TransferWindow):
     """The window of a download of `chunk_count` chunks. `round_trip_seconds` is 0 if a proxy hides it."""
 
     def __init__(self, chunk_count: int, round_trip_seconds: float = 0.0) -> None:
-        super().__init__(chunk_count // 2, MAX_PULL_RANGE_CHUNK_COUNT)
+        is_large = chunk_count >= MIN_LONG_UPLOAD_CHUNK_COUNT
+        super().__init__(chunk_count // 2, MAX_PULL_RANGE_CHUNK_COUNT if is_large else MAX_RANGE_CHUNK_COUNT)
         self._chunk_count = chunk_count
         self._round_trip_seconds = round_trip_seconds
         max_count = max(INITIAL_REQUEST_COUNT, chunk_count // PULL_CHUNKS_PER_CONNECTION)
@@ -46,7 +47,11 @@ class PullWindow(TransferWindow):
         self._chunk_seconds = 0.0  # The link's time for one chunk, smoothed.
 
     def record_failure(self, range_length: int) -> None:
-        """One connection may have starved while the others fill the link."""
+        """One connection may have starved while the others fill the link. Or a proxy limits replies."""
+        if range_length > MAX_RANGE_CHUNK_COUNT:
+            self._max_range_length = min(
+                self._max_range_length, max(MAX_RANGE_CHUNK_COUNT, range_length // 2)
+            )
         self.request_count = max(INITIAL_REQUEST_COUNT, self.request_count - 1)
         self._full_length = _round_to_power_of_two(min(self._full_length, range_length // 2))
         self.range_length = min(self.range_length, self._full_length)
@@ -87,8 +92,11 @@ class PullWindow(TransferWindow):
                 INITIAL_REQUEST_COUNT, min(efficient_count, FULL_LINK_REQUEST_COUNT), efficient_count // 2
             )
             self.request_count -= needed_count < self.request_count
-        elif range_length >= EFFICIENT_RANGE_LENGTH:
-            self.request_count += min(chunk_count // EFFICIENT_RANGE_LENGTH, max_count) > self.request_count
+        elif range_length >= min(EFFICIENT_RANGE_LENGTH, _round_to_power_of_two(self._max_range_length)):
+            self.request_count += (
+                min(chunk_count // EFFICIENT_RANGE_LENGTH, max_count, MAX_PULL_CONNECTION_COUNT)
+                > self.request_count
+            )
         max_length = min(max(self._full_length, MAX_GROWTH_FACTOR * range_length), self._max_range_length)
         self._full_length = _round_to_power_of_two(min(chunk_count // self.request_count, max_length))
 

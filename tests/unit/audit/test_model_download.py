@@ -62,7 +62,7 @@ def test_pull_completes_if_a_model_log_of_the_previous_release_refuses_long_rang
             refused_ranges.append(chunks)
             raise InputError(f"a request has at most {MAX_RANGE_CHUNK_COUNT} chunks, not {len(chunks)}")
 
-    assert download_model(refuse_long_range) == MODEL and refused_ranges
+    assert download_model(refuse_long_range) == MODEL and 0 < len(refused_ranges) <= 8
 
 
 @pytest.mark.parametrize("is_distant", [False, True])

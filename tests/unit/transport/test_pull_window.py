@@ -75,3 +75,10 @@ def test_range_ends_at_a_multiple_of_the_full_length() -> None:
     full_length = (window := run_window(300)).range_length
     window.record_reply(full_length, 100, 1.0, UNSENT_COUNT - 3)
     assert window.range_length == full_length - 3
+
+
+def test_fast_link_regains_its_connections_after_failures_have_shortened_its_ranges() -> None:
+    window = run_window(300)
+    for _ in range(MAX_PULL_CONNECTION_COUNT):
+        window.record_failure(EFFICIENT_RANGE_LENGTH)
+    assert (run_window(300, window).request_count, window.range_length) == (MAX_PULL_CONNECTION_COUNT, 4)
