@@ -195,6 +195,8 @@ def test_new_leader_serves_the_records_and_a_retry_keeps_them(tmp_path):
     async def release_and_fail_over(site: ClientSite) -> None:
         await release_day(tmp_path / "days", site)
         first_days.append(await fetch_logged_day(site))
+        # A refilled leaf would commit without its file on a majority.
+        assert [leaf.is_refilled for leaf in site.find_leader().program.log.store.files.leaves] == [False]
         site.find_leader().kill_process()
         report = await site.create_client().release(tmp_path / "other", WINDOW)
         assert all(release.duplicate for release in report.releases)
