@@ -90,3 +90,19 @@ Behind an egress proxy, both versions tied, and an adapter took 10 s after a NAT
 
 - Jitter of over 30 ms looks like a queue. The least round trip of an interval would tell them apart, but the kernel reports only a smoothed one.
 - Without BBR, the pacing tied with none in the script: the last site took 7.4 to 10.1 s against 9.4 to 11.1 s.
+
+## Waiting for a loss
+
+[Large uploads](upload-faults.md#round-3-retransmissions) are now paced while they have both a queue and lost packets. One rule for all uploads would be simpler, and would ignore jitter, so it was tried for adapters.
+`benchmarks.shared_link` sent entries and an adapter from 85 sites into 250 Mbit/s, beside the rule above in each run, 6 to 12 times. The last column has one adapter over 100 Mbit/s and 20 ms, with up to 80 ms of jitter.
+
+| A short upload yields to | The last site's median, s | Beside it, the rule above | Copies | With jitter, s |
+| --- | --- | --- | --- | --- |
+| A loss beside a queue of 30 ms | 5.2, 5.6 | 5.0, 5.1 | 1.07 | |
+| A loss beside one of 10 ms | 5.4 | 5.1 | 1.07 | 0.6 to 1.5 |
+| One lost packet, or on a distant path a queue of 80 ms (`4341c6d3`) | 5.4 | 5.0 | 1.07 | 0.7 to 1.4 |
+| **A queue of 30 ms** | 5.0 | 4.9 | 1.05 | 0.8 to 4.6 |
+
+Subtracting twice the round trip's mean deviation left 1.1 to 2.9 s with jitter, because that deviation is only a few milliseconds during a transfer. A decrease to 0.8, a slower increase and a longer memory of losses gained nothing.
+**The queue alone stays,** because the others cost the main job's last site 4 to 9%, and so the known issue stays too. The limit no longer ends after 3 s, since its floor already bounds a short upload's time.
+Jitter also shows on an idle link, and a fleet's queue does not, so the latencies of a gate's rechecks could select the rule for each path. That was not built.

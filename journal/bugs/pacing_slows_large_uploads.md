@@ -8,6 +8,6 @@
 
 **Fix.** Only a gate's upload of up to ten chunks is paced, and only until its reply. The gain had been measured for those alone.
 
-**Test.** `test_only_a_short_upload_on_an_idle_connection_yields_to_a_queue`.
+**Test.** `test_jitter_without_a_queue_does_not_limit_an_upload`.
 
 **Cost.** A fleet's larger files start as in 0.6.0. An adapter on such a link still loses 3 s, which is a known issue.
