@@ -38,7 +38,7 @@ A gate never left a machine with a third of the rate. A trial's seven chunks on 
 Each connection of an upload now goes to the least used address of the public URL, and takes the next range when it is free. That needs no comparison. All ranges still name one replica, so the last reply has the receipt.
 [An earlier entry](ingest-nodes.md) rejected this, because more sites then meet the slow machine. They do, but each loses only a part of one connection.
 
-| Version, one to three runs | Slow machine, s | Silent machine, s |
+| Version, one to four runs | Slow machine, s | Silent machine, s |
 | --- | --- | --- |
 | Round 1 alone | 23.2 | 21.8 |
 | The n-th connection takes the n-th address that has not failed | 23.0 | 14.9 |
@@ -50,7 +50,7 @@ Downloads still use one address for each replica.
 
 ## Round 3: retransmissions
 
-Twenty sites of 100 Mbit/s or more sent 42 MB each into 800 Mbit/s, with packets of 9,000 bytes. Copies include headers and dropped packets. Each row has two to four runs.
+Twenty sites of 100 Mbit/s or more sent 42 MB each into 800 Mbit/s, with packets of 9,000 bytes. Copies include headers and dropped packets. Each row has two to eight runs.
 
 | Sender | The last site, s | Copies | The most of a site |
 | --- | --- | --- | --- |
