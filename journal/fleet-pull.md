@@ -97,9 +97,82 @@ Alone on its machine, a site of 100 Mbit/s and 250 ms now takes 10.9 to 12.1 s, 
 A request for several chunks now ends after three quarters of the timeout, and is repeated in single chunks. That happened 53 to 278 times in a run.
 The pull that failed in the first run had no reply from any replica.
 
-### What stands in the way of 1.5
+### What remained at 1.9
 
 - **The start.** The median site has its first chunk after 5.3 s, and the vendor's link is full only from the 10th or 12th second. Until then the state processes are still saturated, by 5,440 requests of one chunk.
   The description of a bfloat16 model takes two calls in that queue, and the ingest nodes' 24 empty caches load 2.7 GB, where 2.0 would do. A smaller first burst, and batched authorising calls, were not tried.
 - **Distance.** Fast sites at 250 ms end after 27 s at the median, and those at 20 ms after 18. They start last, and then get less of the shared link.
 - **A replica can stay unused.** In two runs, one whose host took a quarter of its time got almost no request after the first seconds. Sites and ingest nodes stay with the replica that wins a hedge, which probably explains it.
+
+## From 1.9 towards 1.5
+
+One machine ran these rounds, at a load of 15 to 190, so CPU times and counts are more reliable than wall times.
+
+### Hedges
+
+The late hedge of an authorising call made a hung replica cost 1 to 6 s. Now the hedge is early again, but a worker has at most two in flight to each replica.
+
+| Design, in virtual time: 600 calls that saturate three replicas | Calls sent |
+| --- | --- |
+| Two hedges at a time, and a cancelled one frees its slot | 1,652. The slot goes to the oldest call, which is about to end, and the replica still does the work |
+| **A hedge keeps its slot until its reply** | Under 720. A hung replica delays 32 concurrent calls by under 0.5 s |
+
+A replica that had lost one hedge stayed a suspect for ever. An ingest node now also asks its suspects once a second, and a site probes its own replica during the download.
+At 80 ms or more, every call on a new connection is overdue, so a site's own replica always lost its first hedge. Such a site now ignores that.
+
+### The authorising call
+
+Twenty scripted sites asked one replica for single chunks, one request each at a time.
+
+| Change | Gain by itself |
+| --- | --- |
+| One query of the shard for all sites that ask in a turn of the event loop | The state process needs 0.84 ms for a call, not 1.27. It replaces the query that one site's requests shared |
+| A short range uses any site's grant, and the reply is still authorised | One call for a site's first request at a worker, not two. Not timed |
+| Requests of up to 32 chunks, sized by the measured rate, on a connection for each 16 ms of the kernel's round trip | 20 sites on 800 Mbit/s make 1,360 requests, not 1,850. The last of 85 sites with 8.7 MB has 1.20 and 1.28 times the roofline, against 1.40 |
+| Ranges end at multiples of their length, so that an ingest node's cache loads less | Not measured |
+
+The earlier shared query had a flaw: a reader that waited for a query which then timed out never made its own. A batch takes no reader once it has left, and none waits for another.
+
+**At full size, the p99 slowdown was then 1.76, and the median 1.08, with no failure.** First bytes arrived after about 3 s, and no process of the vendor used over 0.65 cores after the sixth second.
+Fast sites had 0.8 to 1.0 at 20 to 80 ms, and 1.3 at 250 ms. The last ones had 30 Mbit/s and 250 ms: 38 to 45 s against 24, although the vendor's link was not full after 18 s.
+
+### The window on a full link
+
+| Rule, for sites of 30 Mbit/s and 250 ms | Result |
+| --- | --- |
+| One fast reply doubles the length | 31.6 s alone: a lucky connection's reply overfilled the link, and the window fell to two requests |
+| A smoothed rate, with a connection for each 8 chunks of the window | 28 s alone, but up to 47 s beside others. Of 13 BBR connections on one link some starved, and each timeout restarted the window |
+| One for each 16 chunks, and a failure halves only the length | 34 to 35 s beside others: 16 replies that end together each ended a connection |
+| The rate also counts the chunks that arrived meanwhile, and six connections stay | 30 to 34 s, where the earlier window had 31 to 37. This one ran at full size |
+| The same, with three such sites among ten on 390 Mbit/s, all under BBR | 35 to 40 s. A site with a small share dropped connections, which made its share smaller, and never regained them |
+| Over half of the first connections stay, and they return while replies queue | 32 to 36 s |
+| **Three quarters stay, and a near site falls to three** | 29 to 34 s. The near sites take 11 to 16 s, not 10 to 15 |
+
+A download used to fail after one request's timeout without a chunk. It now has six, 60 s by default.
+
+### One site
+
+| Link | Roofline, s | Before, s | Now, s |
+| --- | --- | --- | --- |
+| 30 Mbit/s, 250 ms | 24.8 | 27.2-28.4 | 27.0-27.3 |
+| 100 Mbit/s, 250 ms | 8.3 | 11.3 | 10.4-11.3 |
+| 300 Mbit/s, 250 ms | 3.6 | 7.8-7.9 | 6.5-7.2 |
+| 1,000 Mbit/s, 250 ms | 2.0 | 7.9 | 6.1-6.3 |
+| 100 Mbit/s, 40 ms | 7.3 | 7.8-7.9 | 8.1-8.6 |
+| 300 Mbit/s, 80 ms | 2.8 | 3.7-3.8 | 4.0-5.5 |
+| 1,000 Mbit/s, 20 ms | 0.8 | 1.8-1.9 | 1.8-2.2 |
+
+Each cell has two to four runs. "Before" ran at a load of 20, and "Now" at 40 to 60. Fewer connections probably cost the near links some time too: one that leaves slow start early holds a long range.
+Opening the connections during the model's description ends the first round after 1.1 s, not 1.7. `model pull` peaks at 153 MiB for 84 MB, 139 for 6 MB and 311 for 268 MB, which take 2.5, 0.9 and 3.2 s on loopback.
+
+| Tried at 100 Mbit/s and 250 ms, against 10.9 s | Result |
+| --- | --- |
+| CUBIC | 10.9 to 11.3 s, with 1.10 copies instead of 1.20. At 30 Mbit/s, 30 to 34 s against 28 to 29 |
+| Eight connections | 11.5 to 11.7 s |
+| A receive window of 4 MiB from the start | Within the noise |
+
+### What stands in the way
+
+- **Round trips.** At 250 ms, the first request for chunks leaves after 1.6 s. Slow start then delivers 2 MB by 2.7 s and 10 MB by 3.6 s on any link, so 1,000 Mbit/s cannot come within 20% of 2.0 s.
+- **The client's CPU.** At 1,000 Mbit/s and 20 ms, the command needs about 1 CPU second for 84 MB, in one thread. It hashes each byte three times: for the reply's signature, the chunk and the file.
+- **Shares of a full link.** TCP decides them. A starved connection holds its range for up to 10 s, and no idle one repeats it at the end of a download.

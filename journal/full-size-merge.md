@@ -29,6 +29,18 @@ Rounds 1 to 4 timed `model init` of that size, once each on a machine with a loa
 The host withheld CPU time during the second run of the first row. Verification meets the target, at 1.4 times the roofline, and the merge misses it, at 2.3.
 A merge exceeded its verification by 5.5 to 7.9 s without round 4, and by 6.1 to 7.6 s with it. So that round, commit `229676f1`, was removed after these runs.
 
+Two later rounds used fewer sites, because the publication does not depend on their number.
+
+| Round | Profile | Change | Gain by itself |
+| --- | --- | --- | --- |
+| 8 | One shard replica's state process needs 3.5 CPU seconds for a version's files | They go to different replicas, together with round 4 | With 8 sites on a quiet machine, 7.6, 7.8 and 8.2 s against 8.0, 8.3 and 8.8. That is 2.5% of the full merge, so the commit "Remove the early and spread copies of a version's files" reverts both |
+| 9 | A shard's worker and the reader both hash each chunk | Only the reader hashes a long range. It asks for a damaged one again in short ranges, which the shard checks and repairs | The nodes need 5.6 to 5.9 CPU seconds for a verification of 1 GB, not 6.5 to 6.7, on a busy machine |
+
+Round 9 has not run with 340 sites on a quiet machine. It should save the six workers 13 CPU seconds there, which is up to 2 s of the merge.
+In round 8, the leader still needed 6.5 to 7.4 CPU seconds: it serves the parent, receives the version, and reads, hashes and encrypts it three times.
+
+`model recover` refilled about 210 MB in 7 and 11 s on a busy machine, one file at a time. Its timeout restarts while files are copied: the slower run had `--timeout 5`.
+
 ## What failed, or was not built
 
 | Idea | Result |
@@ -61,7 +73,7 @@ A publication that adds a definition still holds both: 2,767 MiB for a change of
 
 ## What stands in the way
 
-- A shard's worker needs 3.2 ns of CPU for a byte: it reads, hashes, encodes and encrypts it. Six workers therefore need over 7 s.
+- A shard's worker needed 3.2 ns of CPU for a byte before round 9, which saves 0.9. Six workers therefore still need over 5 s.
 - The leader's one event loop receives a version once and sends it three times, which takes about 7 s of a merge. Adam's state triples the bytes.
 - The interpreter, the sites' entries and the readers' start precede the first payload.
 - These runs needed one pass. An outlier adds one, and so does a clipped site.

@@ -11,6 +11,7 @@ from egressgate.transport.transfer_window import (
     FAST_REQUEST_COUNT,
     INITIAL_REQUEST_COUNT,
     MAX_SPACING_SECONDS,
+    MAX_WINDOW_CHUNK_COUNT,
     WINDOW_SECONDS,
     TransferWindow,
 )
@@ -19,7 +20,6 @@ MAX_PULL_CONNECTION_COUNT = 16
 CONNECTIONS_PER_ROUND_TRIP_SECOND = 64  # TCP's share of a full link is inverse to the round trip.
 PULL_CHUNKS_PER_CONNECTION = 16  # Fewer do not repay its handshake.
 EFFICIENT_RANGE_LENGTH = 8  # A further connection needs requests of this length.
-FULL_LINK_REQUEST_COUNT = 6  # Fewer leave a distant link idle between their replies.
 MAX_GROWTH_FACTOR = 4  # Of a request's length over that of the last reply.
 QUEUED_LATENCY_FRACTION = 0.4  # Of `WINDOW_SECONDS`. A reply that takes longer has met the link's rate.
 FIRST_REPLY_ROUND_TRIP_COUNT = 4  # TCP's slow start needs these for one chunk.
@@ -45,10 +45,11 @@ class PullWindow(TransferWindow):
         self._usual_request_count = self._first_request_count = self.request_count
         self._full_length = 1  # A power of two.
         self._chunk_seconds = 0.0  # The link's time for one chunk, smoothed.
+        self._proven_length = MAX_RANGE_CHUNK_COUNT  # No proxy refuses a reply of this length.
 
     def record_failure(self, range_length: int) -> None:
         """One connection may have starved while the others fill the link. Or a proxy limits replies."""
-        if range_length > MAX_RANGE_CHUNK_COUNT:
+        if range_length > self._proven_length:
             self._max_range_length = min(
                 self._max_range_length, max(MAX_RANGE_CHUNK_COUNT, range_length // 2)
             )
@@ -59,7 +60,7 @@ class PullWindow(TransferWindow):
     def record_reply(
         self, range_length: int, accepted_count: int, latency_seconds: float, unsent_count: int
     ) -> None:
-        round_trip_count = 1
+        round_trip_count, self._proven_length = 1, max(self._proven_length, range_length)
         if self._first_request_count and range_length == 1:
             self._first_request_count -= 1
             round_trip_count = FIRST_REPLY_ROUND_TRIP_COUNT
@@ -85,18 +86,18 @@ class PullWindow(TransferWindow):
         weight = SAMPLE_WEIGHT if self._chunk_seconds else 1.0
         self._chunk_seconds += weight * (sample_seconds - self._chunk_seconds)
         chunk_count = int(WINDOW_SECONDS / max(self._chunk_seconds, WINDOW_SECONDS / self._max_chunk_count))
-        max_count = max(self._usual_request_count, chunk_count // self._max_range_length)
-        if is_queued:  # Many connections on a full link starve each other.
-            efficient_count = chunk_count // EFFICIENT_RANGE_LENGTH
-            needed_count = max(
-                INITIAL_REQUEST_COUNT, min(efficient_count, FULL_LINK_REQUEST_COUNT), efficient_count // 2
-            )
-            self.request_count -= needed_count < self.request_count
+        if is_queued:
+            # Many connections on a full link starve each other. Few get a small share of the vendor's link.
+            min_count = min(self._usual_request_count * 3 // 4, chunk_count // MAX_RANGE_CHUNK_COUNT)
+            scaled_count = self._usual_request_count * chunk_count // MAX_WINDOW_CHUNK_COUNT
+            target_count = max(INITIAL_REQUEST_COUNT, min_count, scaled_count)
         elif range_length >= min(EFFICIENT_RANGE_LENGTH, _round_to_power_of_two(self._max_range_length)):
-            self.request_count += (
-                min(chunk_count // EFFICIENT_RANGE_LENGTH, max_count, MAX_PULL_CONNECTION_COUNT)
-                > self.request_count
-            )
+            target_count = max(self.request_count, chunk_count // EFFICIENT_RANGE_LENGTH)
+        else:
+            target_count = self.request_count
+        max_count = max(self._usual_request_count, chunk_count // self._max_range_length)
+        target_count = min(target_count, max_count, MAX_PULL_CONNECTION_COUNT)
+        self.request_count += (target_count > self.request_count) - (target_count < self.request_count)
         max_length = min(max(self._full_length, MAX_GROWTH_FACTOR * range_length), self._max_range_length)
         self._full_length = _round_to_power_of_two(min(chunk_count // self.request_count, max_length))
 

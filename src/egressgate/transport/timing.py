@@ -32,8 +32,6 @@ MAX_CALL_SECONDS = 60.0
 MAX_SYNC_SECONDS = 300.0
 # A download that makes progress extends its call by up to this time: the largest model at half that rate.
 MAX_DOWNLOAD_SECONDS = 900.0
-# A pull abandons a request for several chunks after this part of its timeout, which leaves time for a retry.
-RANGE_TIMEOUT_FRACTION = 0.75
 # During a pull, a replica that lost a hedge is asked again this often, or the others would keep its load.
 PULL_PROBE_INTERVAL_SECONDS = 1.0
 # The default timeout of a command or an API call, which outlasts such a burst.

@@ -5,7 +5,6 @@ import pytest
 from egressgate.limits import MAX_PULL_RANGE_CHUNK_COUNT
 from egressgate.transport.pull_window import (
     EFFICIENT_RANGE_LENGTH,
-    FULL_LINK_REQUEST_COUNT,
     MAX_PULL_CONNECTION_COUNT,
     PullWindow,
 )
@@ -34,7 +33,7 @@ def test_full_distant_link_gets_fewer_connections_but_enough_to_stay_busy() -> N
     window = PullWindow(CHUNK_COUNT, DISTANT_SECONDS)
     for _ in range(MAX_PULL_CONNECTION_COUNT):  # They started together, and end together, at 30 Mbit/s.
         window.record_reply(4, 4 * MAX_PULL_CONNECTION_COUNT, 2.5, UNSENT_COUNT)
-    assert (window.request_count, window.range_length) == (FULL_LINK_REQUEST_COUNT, EFFICIENT_RANGE_LENGTH)
+    assert (window.request_count, window.range_length) == (12, 4)
 
 
 def test_slow_link_gets_requests_that_end_within_a_proxys_timeout() -> None:
@@ -78,7 +77,18 @@ def test_range_ends_at_a_multiple_of_the_full_length() -> None:
 
 
 def test_fast_link_regains_its_connections_after_failures_have_shortened_its_ranges() -> None:
-    window = run_window(300)
+    window = PullWindow(CHUNK_COUNT, DISTANT_SECONDS)
     for _ in range(MAX_PULL_CONNECTION_COUNT):
         window.record_failure(EFFICIENT_RANGE_LENGTH)
     assert (run_window(300, window).request_count, window.range_length) == (MAX_PULL_CONNECTION_COUNT, 4)
+
+
+def test_distant_site_regains_connections_while_its_replies_still_queue() -> None:
+    assert (window := run_window(4)).request_count < FAST_REQUEST_COUNT
+    assert run_window(15, window).request_count > MAX_PULL_CONNECTION_COUNT // 2
+
+
+def test_failure_of_a_length_that_has_arrived_before_does_not_limit_later_ranges() -> None:
+    full_length = (window := run_window(300)).range_length
+    window.record_failure(full_length)
+    assert run_window(300, window).range_length == full_length
