@@ -67,6 +67,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [leader-handover](leader-handover.md): Replacing a hung, slow or isolated leader
 - [rollback-check](rollback-check.md): Every new leader asks the witnesses before it admits anything
 - [recovery-rule](recovery-rule.md): One pure function decides a recovery and its forfeit
+- [final-generations](final-generations.md): The gate's facts for that function, and why an ended generation never changes
 - [recovery-from-every-shard](recovery-from-every-shard.md): A recovery reads every shard, and a halted gate delivers nothing
 - [abandoned-branches](abandoned-branches.md): Only what a quorum witnessed is history
 - [witnessed-links](witnessed-links.md): The vendor acts only on rosters and erasures that witnesses hold

@@ -1,5 +1,7 @@
 # The lifetime cap counts every known branch
 
+A gate no longer logs branch charges: see [final-generations](final-generations.md).
+
 ## The problem
 
 A log forks if the gate, the witnesses and the shard all lose a delivered release. A backup can bring the other branch back. A successor added only a branch that

@@ -1,5 +1,7 @@
 # A recovery reads every shard, and a halted gate delivers nothing
 
+A gate now refills from its present shard alone: see [final-generations](final-generations.md).
+
 **Problem.** A refill read the current shard, and a former one only while the gate lacked the roster of the move. It never returned to a generation
 that it had passed, and late entries came only from the current shard. Independent testers (models) lost merged releases in two ways although a shard
 held them. A halted gate also delivered its backlog, so that the backlog left before the successor began. Its roster could be outdated or unwitnessed:

@@ -3,7 +3,7 @@
 **Problem.** Restores and recoveries caused 320 of 1,090 recorded bugs, because a recovery merged seven partial sources and kept revising its result.
 It also cost too much: one lost release, worth 0.2% of the budget, forfeited 81 days.
 
-**State.** `owner/recovery` has the decision as one pure function, `decide_recovery`. No command calls it yet.
+**State.** `owner/recovery/decision.py` has the decision as one pure function, `decide_recovery`. `assessment.py` gathers its input, and `command.py` acts on it.
 
 **Fault model.** A whole gate is rolled back, but not together with its witness quorum or the owner's archive. Then no cap is exceeded, and no window is noised twice.
 Beyond that, the rule fails closed on any evidence, and promises no more.
@@ -16,9 +16,9 @@ The first row that applies decides.
 | --- | --- |
 | A source is silent and not skipped | Wait |
 | Every head is a prefix of the log or was paid for, and no roster chain is forked | Continue. Stopped, if the log lacks an archived stop or a registered withdrawal |
-| The time is within 300 s of midnight | Wait, for at most 10 minutes |
 | A skipped source, a fork, a head beyond an ended generation's declared end, a lost command or roster, or a change that was pending across a period's end | A successor with the full forfeit |
-| A stale archive, an unproven policy, or a forfeited period that has not ended | The same |
+| A stale archive, an unproven policy, a forfeited period that has not ended, restored witnesses, or a quorum of standard witnesses alone | The same |
+| The quorums agree on no time, or it is within 300 s of a period's end | Wait |
 | Otherwise | A successor with the bounded forfeit |
 
 The fourth row came from reading the ledger's rules:
@@ -52,8 +52,8 @@ An independent reviewer (a model) found these in the first version. Each has a t
 
 | History | Wrong result | Rule now |
 | --- | --- | --- |
-| Replicas that are 299 s fast release a new day's window, and the witnesses' date is still the old one | The window stayed open and was not charged | Wait near midnight |
-| Replicas that are 299 s slow open the successor just after a period's end | The old period's remainder had to last for the whole new one | The same. Adding the tolerance to the time would fix only the first case |
+| Replicas that are 299 s fast release a new day's window, and the witnesses' date is still the old one | The window stayed open and was not charged | The decision uses the agreed time plus 300 s |
+| Replicas that are 299 s slow open the successor just after a period's end | The old period's remainder had to last for the whole new one | Wait near a period's end |
 | The first night after a forfeited period is lost | The next period was forfeited too | Only a forfeited period that has not ended needs the full forfeit |
 | The proven log is paused or closed, or an earlier successor closed the week | A charge for releases that the ledger refuses | They are not counted |
 | The declared end grows while the successor has released nothing | Two periods' caps in the lifetime spend | One branch |
@@ -65,17 +65,46 @@ An independent reviewer (a model) found these in the first version. Each has a t
 The last four need restored witnesses or a successor that resumed too early, so they lie outside the fault model.
 After the fixes, a one-off run of 6,095 generated histories (15,229 recoveries, with pending changes, lost commands, unwitnessed entries and late first periods) found no understated spend and no refusal by the ledger.
 
+## Wiring it in
+
+| Question | Tried or rejected | Result | Chosen |
+| --- | --- | --- | --- |
+| Who signs the read of the model log? | The auditor's key, as before | It is usually on another machine, so the usual layout would skip a source and pay in full. Lost rotations of it had four remedies of their own | The gate's leader signs, and the owner sends. The owner's key can be offline, and the gate may have no route |
+| The limits of a full successor | The archive's newest confirmed ones | 25 existing tests failed. In five of them, an abandoned branch's epsilon of 50 replaced 2 or 8, and nothing tells which branch is the owner's last | The lower of the gate's and the archive's, by field. Shards and the auditor supply none |
+| Midnight | Wait for 10 minutes of each day | Waiting gives the same cost as adding the tolerance to the time | Wait only at a period's end |
+| Another source has more than the witnesses | Take its size as the declared end | The witnesses were restored, so that size bounds nothing | The full forfeit |
+| Two roots at the declared end | State no root | Audits accept that only beside standard witnesses, and accused the owner | The shard's root, or else that of the most sources |
+| The time of a full forfeit | Require it | Lost witnesses or retired replica keys give none, so the site would wait for ever | The first period entry supplies it |
+| The model log refuses the key of an abandoned roster branch | Wait | Only the successor supersedes that branch, so 8 simulated histories never recovered | It counts as skipped, and is read again after the successor |
+| A stale archive | Compare its last command | An owner with two archives can have signed a lost raise in the other | Any missing command |
+| The question | Ask inside the operation | It would use up the timeout, and hold the archive's lock | The operation returns the cost, and runs again. A different cost is a new question |
+| A detached signature | Decide again on its return | The statement changes at midnight | The archive keeps the decision's time while the declared end is the same |
+
+## Outside the fault model
+
+In each pair, every party that can be reached has the same state, but the right answers differ. The second answer is what the product gives.
+
+| Known issue | History that needs an action | History that needs none |
+| --- | --- | --- |
+| A window is noised again | A release that no audit or merge saw, and then a restore of the gate, its shard and its witnesses | The same restore, without the release |
+| A withdrawn window is sent | A withdrawal, and then a restore of the gate, the shard, the witnesses and the archive. A gate does not read the model log | The same restore, without the withdrawal |
+| A higher budget is omitted | A raise and a release, and then a restore of the gate, the shard and the archive. The witnesses hold sizes and roots, whose entries nobody has | Releases in place of those entries |
+| A lost setting has no effect | The same with a lower limit. The archive's return vetoes, but the gate's or the shard's copy of an ended log is no longer read | The same |
+| A stop is undone | A stop without witnesses, and then a restore of disk snapshots. Only the owner's command can read the archive | A reboot of all replicas at the time of the snapshots |
+| An erased payload is sent | An erasure, and then a restore of the gate's snapshots, the shard and the witnesses | A reboot of all three at that time |
+| Another first roster is accepted | A thief of the first owner key, after the witnesses and the shard lost the log | The site's own first roster, when it joins |
+| A revoked certificate can stop releases | A revocation, and then a restore of a gate without `tls/revocations.json` that reaches nobody | The same outage, without the revocation. A stop must work then |
+
 ## Limits
 
 - The bound of two nights holds for a recovery on the day of the loss. Each later day opens one more window, up to *n* times the highest charge.
 - Today's window is closed. A site can release tomorrow's window tomorrow, but `releaser serve` sends the previous day's, so it resumes on the second day.
-  The gate also closes that week's Sunday for every query, so after a Saturday it resumes on the third.
 - A lost command that cannot raise the spend, such as a pause, still costs the full forfeit.
 - Three cases are strict expected failures. The rho of a lost `branch-spend` entry is omitted unless a source still shows that branch.
   About 490 listed heads, over all generations, exceed an entry's size. A pending plan waits one more period if the successor's first period opens after the decision's period has ended.
 - The function trusts its time. A time that is too late closes windows irreversibly. One that is too early, because both quorums were fast and then corrected, omits the lost entries' windows.
 - Heads carry no consistency proofs. So a shorter head of an ended generation counts as paid whatever its root, and another size of a paid fork costs a second full forfeit.
-- Standard witnesses know no successor, so a quorum of them can cosign an ended generation indefinitely.
+- Standard witnesses know no successor, so a quorum of them can cosign an ended generation indefinitely. Such a roster gets the full forfeit, and only its shard refuses the cut-off replicas.
 
 **Tests.** `unit/owner/test_recovery_decision.py` enumerates 7,776 combinations of one source's statements, 8,192 of all sources' statuses and 16 of the policy.
 `test_bounded_forfeit.py` runs 150 generated histories, each with up to three lost suffixes, through the real ledger.

@@ -1,5 +1,7 @@
 # A delivery that only a stopped shard replica holds
 
+A gate no longer copies late entries: see [final-generations](final-generations.md).
+
 A gate has lost every disk. The witnesses hold a checkpoint of 8 entries, two shard replicas hold 6, and the third is down.
 
 | Case | The third replica | Right answer |

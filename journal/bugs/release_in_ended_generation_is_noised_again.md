@@ -1,4 +1,4 @@
-# A release in an ended generation is noised again (open)
+# A release in an ended generation is noised again
 
 **Found by.** The `admin` simulator, seed 14005954 (`second-payload`).
 
@@ -11,7 +11,6 @@ but only a successor closes windows and forfeits a period, and the existing one 
 **History.** The seed passed before [this fix](earlier_successor_causes_needless_forfeit.md), because a roster that no shard had stored caused another successor.
 The shrunk sequence has no such roster, and fails without that fix too.
 
-**Why it is open.** A fix must start a successor whenever an ended generation has an uncounted release that is newer than its forfeit. That changes when recoveries
-forfeit a period, and was too large for the last change before a release. No fix was tried.
+**Fix.** [An ended generation is final](../recovery-rule.md), so the forked release vetoes, and a second successor closes its window.
 
-**Test.** `simulation/test_known_shard_restore_issues.py::test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation`, a strict expected failure.
+**Test.** `simulation/test_recovery_sources.py::test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation`.

@@ -56,12 +56,12 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
     start_shard_until_halted(scenario)
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
     cluster.run_as("owner", "policy", "resume")
-    scenario.release(batch, input_index=1)
+    scenario.release(batch, status="refused", input_index=1)
     cluster.set_clock(NEXT_QUARTER)
     for clients in scenario.clients.values():
         clients.reset_windows(1)
     scenario.release()
-    assert scenario.merge().release_count == 2 + 10 + 2
+    assert scenario.merge().release_count == 2  # The successor has withdrawn the others.
     violations = cluster.run_as("auditor", "audit", expected_exit_code=1)["violations"]
     assert "fork" in [violation["check"] for violation in violations]
 

@@ -144,8 +144,12 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
 
     report, policy = cluster.run_as("auditor", "audit", expected_exit_code=1), run_policy(cluster, "show")
     assert "fork" in [finding["check"] for finding in report["violations"]]
-    assert policy["lifetime_cap"]["earlier_rho"] == 2 * report["periods"][0]["rho_cap"]
-    assert report["lifetime"]["rho"] == policy["lifetime_cap"]["earlier_rho"]
+    # Each of the two branches counts both periods.
+    assert policy["lifetime_cap"]["earlier_rho"] == 4 * report["periods"][0]["rho_cap"]
+    assert (
+        report["lifetime"]["rho"] == 2 * report["periods"][0]["rho_cap"]
+        and report["lifetime"]["is_lower_bound"]
+    )
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 90)
     assert run_policy(cluster, "show")["lifetime_cap"] == policy["lifetime_cap"] | {"epsilon": "90"}
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]

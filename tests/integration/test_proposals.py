@@ -305,7 +305,7 @@ def test_refill_after_a_move_does_not_postdate_an_unmerged_release(tmp_path: Pat
 
 
 @pytest.mark.parametrize("are_keys_rotated", [False, True])
-def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard(
+def test_gate_that_loses_every_disk_during_a_move_needs_a_successor(
     tmp_path: Path, are_keys_rotated: bool
 ) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
@@ -324,9 +324,9 @@ def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard
         assert "--skip-former-shard" in result["error"]["message"]
 
         cluster.start_nodes(cluster.list_members("shard-0"))
-        cluster.run_as("owner", "gate", "recover")
-        assert len(cluster.run_as("auditor", "audit", expected_exit_code=None)["releases"]) == 2
-        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
+        assert cluster.run_as("owner", "gate", "recover")["successor"]["forfeited_until"]
+        assert cluster.run_as("auditor", "audit", expected_exit_code=None)["violations"] == []
+        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 0
 
 
 def test_emptied_former_shard_does_not_block_a_gate_with_rotated_keys(tmp_path: Path) -> None:
@@ -549,7 +549,7 @@ def test_former_shard_learns_of_the_move_from_a_successor(tmp_path: Path) -> Non
 
         cluster.start_nodes(cluster.list_members("shard-0"))
         wait_until(lambda: not is_mirror_served(cluster, chain, key))
-        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
+        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 0
         assert cluster.run_as("auditor", "audit")["violations"] == []
 
 

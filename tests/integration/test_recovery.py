@@ -1,5 +1,6 @@
 """`egressgate gate recover`, after every replica of a gate lost data."""
 
+import datetime
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import pytest
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import RefusedError, UnavailableError
+from egressgate.ledger.commands import Withdraw
 from egressgate.owner.client import Owner
 from tests.support.cluster import TODAY, run_cli, wait_until
 
@@ -161,6 +163,27 @@ def test_recovery_keeps_a_pause_that_only_the_archive_holds(cluster_without_shar
     assert owner.get_policy().is_paused
 
 
+def test_lost_night_costs_at_most_two_and_the_next_day_is_released(cluster):
+    cluster.run_as("owner", "policy", "set-budget", "--lookback-days", 2)
+    cluster.run_release(2)
+    night_rho = cluster.run_as("auditor", "audit")["periods"][0]["rho_spent"]
+    cluster.kill_nodes(*cluster.list_members("shard-0"))
+    assert cluster.run_release(1, "--timeout", 2, expected_exit_code=75)["releases"][0]["status"] == "logged"
+    lose_undelivered_entries(cluster)
+
+    preview = cluster.run_as("owner", "gate", "recover", "--dry-run")["successor"]
+    assert night_rho <= preview["forfeited_rho"] <= 2 * night_rho
+    assert cluster.run_as("owner", "policy", "show")["halt_reason"]
+    assert (
+        cluster.run_as("owner", "gate", "recover")["successor"]["forfeited_rho"] == preview["forfeited_rho"]
+    )
+    cluster.run_as("owner", "policy", "resume")
+    run_cli("cluster", "clock", "2030-02-16T12:00:00Z", "--dir", cluster.directory)
+    cluster.run_release(-1)
+    assert cluster.run_as("operator", "model", "merge", "--label", "after-recovery")["release_count"] == 4
+    assert cluster.run_as("auditor", "audit")["generation"] == 1
+
+
 def test_successor_forfeits_the_period_and_keeps_the_lost_policy(cluster_without_shard):
     cluster = cluster_without_shard
     assert cluster.run_release(1, "--timeout", 2, expected_exit_code=75)["releases"][0]["status"] == "logged"
@@ -187,7 +210,7 @@ def test_successor_forfeits_the_period_and_keeps_the_lost_policy(cluster_without
     outcomes = [(row["generation"], row["query"], row["exclusion_reason"]) for row in releases]
     assert outcomes == [
         (0, "tasks", "withdrawn"),
-        (0, "accepted-by-clause", None),
+        (0, "accepted-by-clause", "withdrawn"),
         (1, "tasks", None),
         (1, "accepted-by-clause", None),
     ]
@@ -213,12 +236,19 @@ def test_successor_repeats_a_withdrawal_that_the_backup_holds_unwitnessed(
 
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
     merge = cluster.run_as("operator", "model", "merge", "--label", "after-recovery")
-    assert (merge["release_count"], merge["exclusion_counts"]) == (1, {"withdrawn": 1})
-    releases = cluster.run_as("auditor", "audit")["releases"]
-    assert {row["query"]: row["model_version"] for row in releases} == {
-        "tasks": None,
-        "accepted-by-clause": 1,
+    assert (merge["release_count"], merge["exclusion_counts"]) == (0, {"withdrawn": 2})
+    withdrawals = [
+        copy.command.action
+        for copy in Owner(cluster.get_config("owner")).archive.list_commands(1)
+        if isinstance(copy.command.action, Withdraw)
+    ]
+    next_day = TODAY + datetime.timedelta(days=1)
+    assert set(withdrawals) == {
+        Withdraw(first_window=TODAY, last_window=TODAY),
+        Withdraw(last_window=next_day, queries=("tasks",)),
+        Withdraw(last_window=next_day),
     }
+    assert cluster.run_as("auditor", "audit")["generation"] == 1
 
 
 def test_shorter_period_that_was_pending_does_not_shorten_the_forfeit(cluster_without_shard):

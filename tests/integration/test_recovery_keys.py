@@ -37,11 +37,11 @@ def restore_backup(cluster: RunningCluster, backup_directory: Path) -> None:
 
 
 def recover_with_offline_key(cluster: RunningCluster, offline_directory: Path) -> dict:
-    """The read grant and the successor each need a supersession, and then a roster that contains it."""
+    """The successor needs a supersession, and then a roster that contains it."""
     signer = Owner(cluster.get_config("owner")).signer
     (key_file,) = signer.key_directory.glob("*.key")
     offline_key_file = shutil.move(key_file, offline_directory)
-    for _ in range(4):
+    for _ in range(2):
         error = cluster.run_as("owner", "gate", "recover", expected_exit_code=2)["error"]
         assert error["code"] == "signature-needed"
         statement_files = [word.rstrip(";") for word in error["message"].split() if ".txt" in word]
@@ -54,7 +54,7 @@ def recover_with_offline_key(cluster: RunningCluster, offline_directory: Path) -
 @pytest.mark.parametrize(
     ("group", "is_key_offline"),
     [(f"{SITE}-gate", False), ("shard-0", False), ("shard-0", True)],
-    ids=["key-adoption", "read-grant", "offline-read-grant"],
+    ids=["key-adoption", "supersession", "offline-supersession"],
 )
 def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, group, is_key_offline):
     common_backup = take_backup(cluster, tmp_path / "common")
@@ -75,9 +75,9 @@ def test_successor_has_the_replica_keys_of_the_later_branch(cluster, tmp_path, g
     else:
         recovery = cluster.run_as("owner", "gate", "recover")
     assert recovery["successor"] is not None
-    *_, added_roster, successor_roster = archive.read_chain().rosters
+    successor_roster = archive.read_chain().roster
     assert successor_roster.replicas == replicas
-    assert bool(added_roster.supersessions) == (group == "shard-0")
+    assert successor_roster.supersessions
     cluster.run_as("owner", "policy", "resume")
     cluster.run_as("owner", "roster", "rotate-key", "auditor")  # It succeeds once the shard stores it.
 

@@ -18,33 +18,27 @@ SEED_COUNT = 32
 CASES_BY_MUTATION = {
     "successor-forfeits-one-day": (
         "over-budget",
-        "release 6; backup a; down shard-0; release 0; restore a gate",
+        "release 6; backup a; down shard-0; release 0; plan both; restore a gate",
     ),
     "successor-drops-withdrawals": (
         "merged-after-withdrawal",
         "release 0; backup a; withdraw 2 0; restore a gate shard-0 model-log",
     ),
-    "late-branch-is-not-charged": (
+    "bounded-forfeit-is-empty": (
+        "spend-omitted",
+        "release 6; backup a; release 0; restore a gate shard-0",
+    ),
+    "fork-counts-as-one-branch": (
         "spend-omitted",
         "backup a; release 0; release 1; backup b; restore a gate witnesses shard-0; release 3; release 4; "
-        "backup c; release 5; restore c gate shard-0; recover; restore b shard-0",
-    ),
-    "witnessed-fork-is-ignored": (
-        "spend-omitted",
-        "backup a; release 0; backup b; restore a gate witnesses shard-0; release 3; release 4; release 5; "
-        "restore a gate; restore b shard-0",
+        "release 5; restore a gate; restore b shard-0",
     ),
     "repeated-command-is-not-archived": (
         "closure-lost",
         "backup a; close; restore a owner; close; empty-auditor; restore empty gate witnesses shard-0",
     ),
-    "late-entries-are-not-copied": (
-        "release-lost",
-        "release 6; backup a; release 0; backup b; restore a gate shard-0; recover; restore b shard-0; "
-        "propose shard-1; accept",
-    ),
     "recovery-starts-no-successor": (
-        "healed-release-fails",
+        "healed-recover-fails",
         "backup a; down shard-0; release 0; restore a gate",
     ),
     "successor-names-no-checkpoint": (

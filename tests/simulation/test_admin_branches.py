@@ -201,7 +201,9 @@ def test_audit_verifies_the_reads_of_a_branch_through_a_relay(monkeypatch):
         return create_client(outbound, via, note, description, earlier_notes)
 
     monkeypatch.setattr(Outbound, "_create_note_client", create_relayed_client)
-    report = audit_superseded_branch(monkeypatch, "rotate-replicas 01")
+    # Only a generation that the selected chain lacks is read under the shard's own branch.
+    successor_steps = "down shard-0; release 1; restore empty gate; up; recover"
+    report = audit_superseded_branch(monkeypatch, f"rotate-replicas 01; {successor_steps}")
     checks = {each["check"] for each in report["warnings"] + report["violations"]}
     assert relay_ids and checks.isdisjoint({"unverifiable-send", "undecided-send", "unjustified-send"})
 

@@ -43,7 +43,7 @@ def test_successor_without_an_agreed_time_resends_nothing_past_retention() -> No
         ("retain 10; backup a; retain 400; restore a gate shard-0", 400),
         ("backup a; retain 400; restore a gate shard-0", 400),
         ("retain 400; backup a; retain 10; backup b; release 0; restore a owner; restore b gate shard-0", 10),
-        ("retain 400; backup a; retain 10; audit; restore a gate shard-0 owner", 10),
+        ("retain 400; backup a; retain 10; audit; restore a gate shard-0 owner", 400),
     ],
 )
 def test_successor_has_the_newest_logged_retention_of_one_history(steps: str, days: int) -> None:
@@ -51,13 +51,13 @@ def test_successor_has_the_newest_logged_retention_of_one_history(steps: str, da
     assert (counts["successors"], counts[f"final retentions of {days} days"]) == (1, 1)
 
 
-def test_successor_has_the_longest_retention_of_two_branches() -> None:
+def test_successor_takes_no_retention_from_a_forked_shard() -> None:
     steps = (
         "backup a; retain 400; backup b; restore a gate witnesses shard-0 owner; budget 4 quarter; "
         "retain 10; restore b shard-0"
     )
     counts = run_steps(0, parse_steps(steps)).counts
-    assert (counts["successors"], counts["final retentions of 400 days"]) == (1, 1)
+    assert (counts["successors"], counts["final retentions of 10 days"]) == (1, 1)
 
 
 @pytest.mark.parametrize("move", ["", "propose shard-1; accept"])

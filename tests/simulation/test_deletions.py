@@ -107,10 +107,8 @@ def test_recovery_of_a_healthy_successor_submits_no_command_of_an_older_director
     run_sequence(f"backup o; {SUCCESSOR}; restore o owner; abandon {command}; recover")
 
 
-@pytest.mark.parametrize(("day_count", "expected_usage"), [(0, "withdrawn"), (16, "not-merged")])
-def test_unlogged_erase_is_reported_and_withdraws_until_it_expires(
-    day_count: int, expected_usage: str
-) -> None:
+@pytest.mark.parametrize("day_count", [0, 16])
+def test_unlogged_erase_is_reported_and_only_withdraws(day_count: int) -> None:
     results = []
 
     def recover_and_audit(simulation: Simulation) -> None:
@@ -119,7 +117,7 @@ def test_unlogged_erase_is_reported_and_withdraws_until_it_expires(
 
     steps = f"abandon erase; abandon retain; skip-days {day_count}; rotate-auditor; {SUCCESSOR}"
     run_sequence(steps, recover=recover_and_audit)
-    assert results == [(["erase", "set-retention"], expected_usage)]
+    assert results == [(["erase", "set-retention"], "withdrawn")]
 
 
 @pytest.mark.parametrize("name", AFTER_REMOVAL)

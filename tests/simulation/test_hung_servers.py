@@ -60,7 +60,8 @@ def test_recovery_names_a_hung_former_shard_and_can_skip_it(simulation: Simulati
     actions.restore_backup(simulation, "empty", "gate", "shard-1")
     message = str(actions.recover_gate(simulation).output)
     assert "--skip-former-shard" in message and urls[0] in message
-    assert actions.recover_gate(simulation, "skip-former-shard").exit_code == 0
+    result = actions.recover_gate(simulation, "skip-former-shard")
+    assert result.exit_code == 0, result
 
 
 @pytest.mark.parametrize("holder", ["witnesses-0", "shard-0"])

@@ -46,19 +46,6 @@ def test_recovery_counts_the_spend_under_a_lost_budget(simulation: Simulation) -
     check_recovered_spend(simulation)
 
 
-@mark_known_issue("the owner verifies the witness's checkpoint only with the archive's newest roster")
-@run_check_after(
-    "deploy own-witness; down witnesses; rotate-replicas 12; up witnesses; wait 5; release 6; backup a; "
-    "destroy-witnesses; restore a witnesses; restore empty gate shard-0",
-    seed_count=30,  # About one seed in four has the timing that shows the defect.
-)
-def test_override_counts_a_checkpoint_under_an_unarchived_roster(simulation: Simulation) -> None:
-    assert actions.set_witnesses(simulation, "1", "override", "operator").exit_code == 0
-    actions.recover_gate(simulation, "skip-lost-witnesses")
-    assert actions.set_witnesses(simulation, "1", "override").exit_code == 0
-    check_recovered_spend(simulation)
-
-
 @mark_known_issue("a successor takes its limits and its retention from the sources only at its start")
 @pytest.mark.parametrize(
     ("step", "field", "holder"),

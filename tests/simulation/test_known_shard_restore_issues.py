@@ -14,15 +14,6 @@ def require_no_violation(check_name: str, seed: int, steps: str) -> None:
         raise BrokenPromiseError(error) from error
 
 
-@mark_known_issue("journal/bugs/release_in_ended_generation_is_noised_again.md")
-def test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation() -> None:
-    steps = (
-        "backup a; release 4; restore a gate shard-0; recover; resume; skip-days 60; propose shard-1; "
-        "accept; restore empty gate witnesses shard-0; release 6; recover"
-    )
-    require_no_violation("second-payload", 1, steps)
-
-
 @mark_known_issue("journal/bugs/lagging_follower_trusts_restored_shard.md")
 def test_lagging_model_log_follower_refuses_a_revoked_key_after_a_restore_of_the_shard() -> None:
     steps = "close; rotate-auditor; restore empty gate witnesses shard-0; resume-change; use-revoked"

@@ -7,11 +7,9 @@ import pytest
 from egressgate.admin import owner_audit
 from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.cli import policy
-from egressgate.gate import branch_spend
-from egressgate.gate.returned_branches import list_returned_branch_charges
 from egressgate.ledger.commands import Forfeit
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
-from egressgate.owner.recovery import successor
+from egressgate.owner.recovery import decision
 from egressgate.owner.recovery.evidence import AuditedLog
 from egressgate.owner.recovery.forfeit import build_forfeit
 from tests.simulation.admin import actions, healing
@@ -29,11 +27,11 @@ from tests.simulation.admin.steps import parse_steps
 def test_successor_forfeits_the_budget_of_each_lost_branch(monkeypatch, fork_step, expected_count):
     forfeits: list[Forfeit] = []
 
-    def record_forfeit(*arguments) -> Forfeit:
-        forfeits.append(build_forfeit(*arguments))
+    def record_forfeit(*arguments, **options) -> Forfeit:
+        forfeits.append(build_forfeit(*arguments, **options))
         return forfeits[-1]
 
-    monkeypatch.setattr(successor, "build_forfeit", record_forfeit)
+    monkeypatch.setattr(decision, "build_forfeit", record_forfeit)
     monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
     adoption_steps = "restore b witnesses; restart gate; wait 5; " * (expected_count - 1)
     steps = (
@@ -44,21 +42,13 @@ def test_successor_forfeits_the_budget_of_each_lost_branch(monkeypatch, fork_ste
     assert forfeits[-1].lost_branch_count == expected_count
 
 
-def test_branch_that_witnesses_regain_after_a_successor_is_charged_once(monkeypatch):
-    charges = set()
-
-    async def record_charges(*arguments):
-        charges.update(result := await list_returned_branch_charges(*arguments))
-        return result
-
-    monkeypatch.setattr(branch_spend, "list_returned_branch_charges", record_charges)
+def test_branch_that_witnesses_regain_after_a_successor_costs_one_more(monkeypatch):
     monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
     steps = (
         "backup a; release 0; release 1; release 2; backup b; restore a gate witnesses shard-0; release 3; "
         "backup c; release 4; release 5; restore c gate shard-0; recover; restore b witnesses; recover"
     )
-    assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
-    assert len(charges) == 1
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 2
 
 
 RESTORE_STEP = "restore a gate witnesses shard-0 owner"

@@ -2,9 +2,6 @@
 
 import pytest
 
-from egressgate.owner.recovery import merged_entries
-from egressgate.tlog.keys import KeyType, generate_signing_key
-from egressgate.tlog.note import sign_text
 from tests.simulation.admin import actions
 from tests.simulation.admin.command_runner import CommandResult
 from tests.simulation.admin.fixed_sequences import run_check_after
@@ -12,7 +9,6 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
-from tests.support.known_issues import mark_known_issue, require_promise
 
 
 def run_with_command(monkeypatch, steps: str, *arguments: str) -> list[CommandResult]:
@@ -83,46 +79,36 @@ def test_successor_names_and_charges_the_merged_entries_that_it_lacks(steps: str
     check_audit()
 
 
-@run_check_after("deploy node-backup; backup a; release 0; merge; restore a gate witnesses shard-0")
-def test_restored_gate_waits_while_the_auditor_key_is_missing(simulation: Simulation) -> None:
-    (simulation.cluster.site_directory / "auditor/auditor.key").unlink()
-    result = simulation.run_as("owner", "gate", "recover")
-    assert result.exit_code == 75 and "--skip-model-log" in result.output["unfinished_reason"], result
-    assert actions.release_window(simulation, "0").exit_code == 75
-    assert simulation.run_as("owner", "roster", "rotate-key", "auditor").exit_code == 0
-    assert actions.recover_gate(simulation).output["successor"]
-
-
 # The auditor's state shows one lost release, and a version has used a later one.
 LOST_MERGE_STEPS = "backup a; release 0; audit; release 1; merge; restore a gate witnesses shard-0"
 
 
-def recover_without_auditor_key(simulation: Simulation) -> CommandResult:
+@run_check_after(f"deploy node-backup; {LOST_MERGE_STEPS}")
+def test_recovery_reads_the_usage_without_the_auditor_key(simulation: Simulation) -> None:
     key_file = simulation.cluster.site_directory / "auditor/auditor.key"
     moved_file = key_file.rename(key_file.with_suffix(".moved"))
-    result = simulation.run_as("owner", "gate", "recover")
-    moved_file.rename(key_file)
-    return result
-
-
-@run_check_after(f"deploy node-backup; {LOST_MERGE_STEPS}")
-def test_restored_gate_starts_no_successor_while_the_auditor_key_is_missing(simulation: Simulation) -> None:
-    result = recover_without_auditor_key(simulation)
-    assert result.exit_code == 75 and "--skip-model-log" in str(result), result
+    result = simulation.run_as("owner", "gate", "recover", "--yes")
+    assert (result.exit_code, result.output["successor"]) == (75, None)
+    assert "--accept-branch" in result.output["unfinished_reason"]
+    assert actions.release_window(simulation, "1").exit_code != 0
     assert actions.recover_gate(simulation).output["successor"]
+    moved_file.rename(key_file)
     assert actions.audit_site(simulation).exit_code == 0
 
 
-@run_check_after(LOST_MERGE_STEPS)
-def test_audit_is_proven_after_a_successor_that_could_not_read_the_usage(simulation: Simulation) -> None:
-    assert recover_without_auditor_key(simulation).output["successor"]
-    result = simulation.run_as("owner", "gate", "recover")
-    assert result.exit_code == 75 and "--accept-branch" in result.output["unfinished_reason"], result
-    assert actions.recover_gate(simulation).exit_code == 0
-    result = actions.audit_site(simulation)
-    assert result.exit_code == 0, result.output["violations"]
-    assert "usage-lost" in str(result.output["warnings"])
-    assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+@pytest.mark.parametrize("last_step", ["merge", "merge; close"], ids=["open", "closed"])
+def test_audit_accuses_no_vendor_after_a_successor_that_skipped_the_usage(last_step: str) -> None:
+    @run_check_after(LOST_MERGE_STEPS.replace("merge", last_step))
+    def check_audit(simulation: Simulation) -> None:
+        assert simulation.run_as("owner", "gate", "recover", "--skip-model-log").output["successor"]
+        assert actions.recover_gate(simulation).exit_code == 0
+        result = actions.audit_site(simulation)
+        # The stop that replaces the lost closure forks the restored log, which audits rightly report.
+        assert result.exit_code == (last_step != "merge") and "usage" not in str(result.output["violations"])
+        assert result.exit_code or "usage-lost" in str(result.output["warnings"])
+        assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+
+    check_audit()
 
 
 @run_check_after(
@@ -141,15 +127,6 @@ def test_later_recovery_charges_the_merged_fork_that_a_successor_skipped(simulat
     assert read_earlier_rho() > earlier_rho
 
 
-@mark_known_issue("a successor that begins closed has no period, and so accepts no charge")
-@run_check_after(LOST_MERGE_STEPS.replace("merge", "merge; close"))
-def test_audit_is_proven_after_a_closed_successor_that_skipped_the_usage(simulation: Simulation) -> None:
-    assert recover_without_auditor_key(simulation).output["successor"]
-    assert actions.recover_gate(simulation).exit_code == 0
-    result = actions.audit_site(simulation)
-    require_promise(result.exit_code == 0, result.output["violations"])
-
-
 @run_check_after("release 0; merge; wait 5; down witnesses; restart model-log; wait 5")
 def test_operator_confirms_a_reader_to_a_restarted_model_log_without_witnesses(
     simulation: Simulation,
@@ -161,15 +138,3 @@ def test_operator_confirms_a_reader_to_a_restarted_model_log_without_witnesses(
     chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"
     assert simulation.run_as("operator", "vendor", "confirm-rosters", chain_file).exit_code == 0
     assert "may have missed a revocation" not in read_warnings()
-
-
-def test_unwitnessed_tree_needs_the_auditor_key(monkeypatch) -> None:
-    @run_check_after(LOST_MERGE_STEPS)
-    def check_refusal(simulation: Simulation) -> None:
-        assert recover_without_auditor_key(simulation).output["successor"]
-        other_key = generate_signing_key("acme/auditor", KeyType.ED25519)
-        monkeypatch.setattr(merged_entries, "sign_text", lambda text, _: sign_text(text, other_key))
-        result = actions.recover_gate(simulation)
-        assert result.exit_code == 75 and "nor a current auditor's key" in str(result), result
-
-    check_refusal()

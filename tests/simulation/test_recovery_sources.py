@@ -8,10 +8,11 @@ from egressgate.errors import NotFoundError
 from egressgate.witness.service import WitnessService
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin import vendor_credentials as vendor_credentials  # It registers its steps.
+from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.lost_sources import run_admin_recovery_seed
 from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
-from tests.simulation.admin.spend_check import compute_sent_rho
+from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
 
 ALL_NODES = "gate witnesses shard-0"
@@ -91,20 +92,13 @@ def test_recovery_keeps_what_any_source_shows(name: str) -> None:
 
 
 @pytest.mark.parametrize("first_branch", ["release 0; release 1; release 2", "release 0"])
-def test_regained_branch_beyond_the_gate_is_charged_as_a_lower_bound(monkeypatch, first_branch: str) -> None:
-    checks = []
-
-    def record_warnings(simulation: Simulation) -> None:
-        checks.append({each["check"] for each in actions.audit_site(simulation).output["warnings"]})
-
-    monkeypatch.setitem(actions.ACTIONS, "audit", actions.ACTIONS["audit"]._replace(run=record_warnings))
+def test_regained_branch_beyond_the_gate_costs_a_second_successor(monkeypatch, first_branch: str) -> None:
     monkeypatch.setattr(healing, "compute_known_rho", compute_sent_rho)
     steps = (
         f"lifetime-cap 80; backup a; {first_branch}; backup b; restore a {ALL_NODES}; release 3; release 4; "
-        "release 5; restore a gate shard-0; recover; recover; audit; restore b witnesses; recover; audit"
+        "release 5; restore a gate shard-0; recover; recover; restore b witnesses; recover; recover"
     )
-    assert run_steps(0, parse_steps(steps)).counts["successors"] == 1
-    assert ["lifetime-understated" in each for each in checks] == [False, True]
+    assert run_steps(0, parse_steps(steps)).counts["successors"] == 2
 
 
 def test_recovery_does_not_succeed_while_it_omits_an_audited_generation(monkeypatch) -> None:
@@ -179,3 +173,41 @@ def test_merge_compares_the_witnesses_with_the_mirror_by_digest(
 @pytest.mark.parametrize("seed", range(12))
 def test_promises_hold_under_random_restores(seed: int) -> None:
     assert run_admin_recovery_seed(seed).counts["commands with exit code 0"] > 0
+
+
+@run_check_after(
+    "deploy own-witness; down witnesses; rotate-replicas 12; up witnesses; wait 5; release 6; backup a; "
+    "destroy-witnesses; restore a witnesses; restore empty gate shard-0",
+    seed_count=8,  # In about one seed in four, the archive lacks the roster.
+)
+def test_override_counts_a_checkpoint_under_an_unarchived_roster(simulation: Simulation) -> None:
+    assert actions.set_witnesses(simulation, "1", "override", "operator").exit_code == 0
+    actions.recover_gate(simulation, "skip-lost-witnesses")
+    assert actions.set_witnesses(simulation, "1", "override").exit_code == 0
+    assert actions.recover_gate(simulation).exit_code == 0
+    check_lifetime_spend(simulation, compute_sent_rho(simulation))
+
+
+@run_check_after("backup a; budget 12 quarter; release 2; release 4; restore a gate shard-0 owner")
+def test_recovery_counts_a_lost_budget_that_the_owner_states(simulation: Simulation) -> None:
+    assert actions.recover_gate(simulation, "", "--highest-epsilon", "12").exit_code == 0
+    check_lifetime_spend(simulation, compute_sent_rho(simulation))
+
+
+@run_check_after(
+    "backup a; budget 1 quarter; backup b; restore a gate shard-0 owner; recover; wait 5; restore b owner"
+)
+def test_command_that_returns_after_a_bounded_successor_needs_a_full_one(simulation: Simulation) -> None:
+    assert simulation.counts["bounded successors"] == 1
+    assert actions.recover_gate(simulation).output["successor"]["forfeited_until"]
+    assert actions.recover_gate(simulation).output["successor"] is None
+    policy = simulation.run_as("owner", "policy", "show").output
+    assert (policy["is_paused"], policy["budget"]["epsilon"]) == (True, "1")
+
+
+def test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation() -> None:
+    steps = (
+        "backup a; release 4; restore a gate shard-0; recover; resume; skip-days 60; propose shard-1; "
+        "accept; restore empty gate witnesses shard-0; release 6; recover"
+    )
+    assert run_steps(1, parse_steps(steps)).counts["successors"] == 2

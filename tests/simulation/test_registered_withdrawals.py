@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from egressgate.api.merge_state import READ_SITE_WITHDRAWALS
-from egressgate.owner.recovery import lost_withdrawals
+from egressgate.owner.recovery import model_log
 from tests.simulation.admin import actions
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.simulation import Simulation
@@ -48,11 +48,12 @@ def test_withdrawal_before_a_successor_causes_no_stop(simulation: Simulation) ->
 
 
 @run_check_after("release 2; backup a; withdraw 2 0; restore a gate")
-def test_model_log_without_the_endpoint_blocks_no_recovery(simulation: Simulation) -> None:
+def test_recovery_waits_for_the_registered_withdrawals_unless_skipped(simulation: Simulation) -> None:
     with pytest.MonkeyPatch.context() as monkeypatch:
         endpoint = dataclasses.replace(READ_SITE_WITHDRAWALS, path="/v1/unknown")
-        monkeypatch.setattr(lost_withdrawals, "READ_SITE_WITHDRAWALS", endpoint)
-        assert actions.recover_gate(simulation).exit_code == 0
+        monkeypatch.setattr(model_log, "READ_SITE_WITHDRAWALS", endpoint)
+        assert simulation.run_as("owner", "gate", "recover").exit_code == 75
+        assert simulation.run_as("owner", "gate", "recover", "--skip-model-log").exit_code == 0
 
 
 @mark_known_issue("only `gate recover` reads the model log's withdrawals")
@@ -60,15 +61,3 @@ def test_model_log_without_the_endpoint_blocks_no_recovery(simulation: Simulatio
 def test_gate_sends_no_withdrawn_window_before_its_recovery(simulation: Simulation) -> None:
     exit_code = actions.release_window(simulation, "0").exit_code
     require_promise(exit_code != 0, "a withdrawn window was delivered")
-
-
-@mark_known_issue("the signed client repeats a request that gets an unsigned 404")
-@run_check_after("release 2")
-def test_model_log_without_the_endpoint_delays_no_recovery(simulation: Simulation) -> None:
-    start_seconds = simulation.runner.loop.time()
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        endpoint = dataclasses.replace(READ_SITE_WITHDRAWALS, path="/v1/unknown")
-        monkeypatch.setattr(lost_withdrawals, "READ_SITE_WITHDRAWALS", endpoint)
-        assert actions.recover_gate(simulation).exit_code == 0
-    seconds = simulation.runner.loop.time() - start_seconds
-    require_promise(seconds < 5, f"the recovery took {seconds:.1f} virtual seconds")

@@ -45,7 +45,11 @@ def test_gate_recovers_after_restores_across_a_roster_change(seed: int, steps: s
 
 @pytest.mark.parametrize(
     ("owner_type", "method_name"),
-    [(MirrorCopier, "copy_generation"), (Outbound, "fetch_mirror_chain"), (Refiller, "inspect_mirror")],
+    [
+        (MirrorCopier, "copy_generation"),
+        (Outbound, "fetch_known_checkpoints"),
+        (Refiller, "_inspect_with_each_key"),
+    ],
 )
 def test_shard_can_show_another_branch_at_any_request(
     monkeypatch, owner_type: type, method_name: str

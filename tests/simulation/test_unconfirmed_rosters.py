@@ -39,7 +39,7 @@ def test_emptied_gate_recovers_after_its_successor_has_superseded_the_shards_bra
     "restore a gate witnesses shard-0 model-log; recover-model; recover"
 )
 def test_revocation_that_restored_witnesses_deny_names_its_remedy(simulation: Simulation) -> None:
-    result = actions.recover_gate(simulation)
+    result = simulation.run_as("owner", "gate", "recover")  # `recover_gate` would skip the model log.
     assert result.exit_code == 75
     assert "vendor confirm-rosters" in result.output["unfinished_reason"]
     chain_file = simulation.cluster.site_directory / "owner/archive/rosters.json"

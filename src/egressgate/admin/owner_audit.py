@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from egressgate.api.witness import build_listed_head
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.checks.log_copy import SiteHistory, create_site_history
 from egressgate.audit.checks.periods import list_lost_generations
@@ -79,13 +80,24 @@ def audit_earlier_rho(owner_config_file: Path, policy: Policy, timeout_seconds: 
     report, history = _audit_history(config, timeout_seconds)
     if report.violations and not _has_first_period(history, policy.generation):
         # The stored copy is evidence of another branch, and never leaves it. Its own releases count too.
-        branch_rows = report.releases
+        branch_rows, branch_copies = report.releases, history.copies
         with tempfile.TemporaryDirectory() as directory:
             report, history = _audit_history(
                 replace(config, state_directory=Path(directory)), timeout_seconds
             )
         counted_keys = set(map(_get_release_key, report.releases))
-        branch_rho = sum(row.rho for row in branch_rows if _get_release_key(row) not in counted_keys)
+        charges = history.newest_copy.state.branch_charges if history.newest_copy else ()
+        forfeited_generations = {  # A successor that lists the copy's head has counted its branch.
+            charge.generation
+            for charge in charges
+            if (copy := branch_copies.get(charge.generation))
+            and charge.head == build_listed_head(copy.size, copy.compute_root(copy.size))
+        }
+        branch_rho = sum(
+            row.rho
+            for row in branch_rows
+            if row.generation not in forfeited_generations and _get_release_key(row) not in counted_keys
+        )
     # No audit confirms a forked log as current, but the earlier spend ends at the newest log's first period.
     has_first_period = _has_first_period(history, policy.generation)
     if (

@@ -12,8 +12,9 @@ from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.erased_inputs import ErasedInputs, refuse_missing_inputs, summarize_erased_inputs
 from egressgate.aggregator.file_reader import limit_downloads
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
+from egressgate.aggregator.lost_entries import LostEntriesError, check_lost_entries, select_former_shard
 from egressgate.aggregator.lost_payloads import check_lost_payloads
-from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
+from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_download import download_model
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -29,7 +30,7 @@ from egressgate.aggregator.results import (
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
 from egressgate.aggregator.version_attempt import count_exclusions, open_parent
-from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_ledger import LoggedVersion, verify_sites
 from egressgate.lineage.recipe import Recipe
@@ -42,7 +43,6 @@ from egressgate.lineage.usage_file import split_version
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
 from egressgate.lineage.version_payload import FileVersion, FleetUsage
 from egressgate.privacy.plan import Plan
-from egressgate.transport.group_client import ShardClient
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -127,8 +127,21 @@ async def open_recomputation(
 
     If some are erased, raise `NotFoundError`, or with `allows_erased` yield the others.
     """
-    with open_release_store() as store:
-        yield await _rebuild_version(session, version, store, locations, allows_erased)
+    moved_slots = set[int]()
+    while True:  # Each pass reads one more site from a former shard.
+        with open_release_store() as store:
+            try:
+                result = await _rebuild_version(session, version, store, locations, allows_erased)
+            except LostEntriesError as error:
+                if error.read.slot in moved_slots:
+                    raise
+                moved_slots.add(error.read.slot)
+                locations = await select_former_shard(
+                    session, locations or await locate_sites(session), error
+                )
+            else:
+                yield result
+                return
 
 
 async def _rebuild_version(
@@ -323,7 +336,7 @@ async def _raise_read_error(session: Session, payload: FleetUsage, reads: Iterab
         if isinstance(read.error, VerificationError):
             raise VerificationError(read.error.check, f"{read.enrolment.site}: {read.error.detail}")
         if read.error is not None:
-            await _check_lost_entries(session, read)
+            await check_lost_entries(session, read)
             await check_lost_payloads(session, payload, read)
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
 
@@ -337,26 +350,6 @@ async def _scan_version(
         except PayloadReadError as error:
             await _raise_read_error(session, payload, error.reads)
             raise
-
-
-async def _check_lost_entries(session: Session, read: SiteRead) -> None:
-    """Raise NotFoundError if the mirror lacks entries of `read` and holds a later generation.
-
-    A gate refills each ended generation as far as it can before it delivers the next one.
-    """
-    if read.missing_position is None or read.enrolment.mirror is None:
-        return
-    generation, end = read.missing_position
-    group = ShardClient(session.http, session.get_shard_urls(read.enrolment.mirror))
-    current = SiteRead(read.slot, read.enrolment, [])
-    await HeadReader(group, None, session.shard_timeout_seconds).fetch_heads([current])
-    heads = current.heads if current.error is None and current.heads else []
-    if generation < len(heads) - 1 and (size := heads[generation][0]) < end:
-        raise NotFoundError(
-            f"{read.enrolment.site}: this version needs {end} entries of generation {generation}, but the "
-            f"mirror has {size}, and the gate has delivered a successor log without the rest. The "
-            "entries are probably lost, unless a backup of the shard holds them"
-        )
 
 
 def _list_releases(payload: FleetUsage, source: MergeInput) -> list[ListedRelease]:

@@ -200,7 +200,7 @@ class DeliveryState(Message, frozen=True, kw_only=True):
 
 
 class WithheldRelease(Message, frozen=True, kw_only=True):
-    """A logged release that never leaves, because a shard may have received another branch."""
+    """A logged release that never leaves after a full forfeit, because no shard holds it."""
 
     window: datetime.date
     query: str
@@ -214,7 +214,7 @@ class RecoveryReply(Message, frozen=True, kw_only=True, omit_defaults=True):
     withheld_releases: tuple[WithheldRelease, ...] = ()
     # The replicas have only the keys of the request's branch. The owner must add those, and ask again.
     lacks_keys: bool = False
-    # Shards hold these branches, whose keys the leader lacks. The owner must add a read grant, and ask again.
+    # Only from a leader of 0.6.0: the shards' branches that it cannot read without a read grant.
     unreadable_chains: tuple[RosterNotes, ...] = ()
     # Another branch has a later generation. The owner must add an empty successor log, and ask again.
     lacks_generation: bool = False
@@ -238,7 +238,7 @@ class ChainRecoveryRequest(Message, frozen=True, kw_only=True, omit_defaults=Tru
 
 class ChainRecoveryReply(Message, frozen=True, kw_only=True):
     recovery: RecoveryReply
-    times_seconds: list[int]  # The clocks of the leader and of the witnesses that replied.
+    times_seconds: list[int]  # The leader's clock. A command of 0.6.0 requires the field.
 
 
 # Roles releaser, auditor and owner. Any verified replica, for itself.

@@ -9,22 +9,18 @@ from egressgate.transport.rpc import Endpoint
 class TreeQuery(Message, frozen=True, kw_only=True):
     generation: Count
     head: TreeHead
+    # Only a command of 0.6.0 sets these. The gate ignores the first two, and refuses the last.
     asks_witnesses: bool = False
-    skips_lost_witnesses: bool = False  # With `asks_witnesses`: no quorum needs to answer.
+    skips_lost_witnesses: bool = False
     asks_branch_rho: bool = False
 
 
 class TreeVerdict(Message, frozen=True, kw_only=True):
     is_prefix: bool  # Of the committed log, witnessed or not.
-    is_on_shard_branch: bool = False  # A shard's conflicting branch, which the last refill read, has it.
-    is_contradicted: bool = False  # With `asks_witnesses`: a member of every quorum has passed it by.
-    branch_rho: Count = 0  # With `asks_branch_rho`: what a branch that begins after `head` can have spent.
-
-
-class AuditedBranch(Message, frozen=True, kw_only=True):
-    # The note of an ended generation's tree that the gate lacks: witnessed, or signed by the auditor's key.
-    checkpoint: bytes
-    rho: Count  # Of its releases that no forfeit or charge covers.
+    # Only a leader of 0.6.0 sets these.
+    is_on_shard_branch: bool = False
+    is_contradicted: bool = False
+    branch_rho: Count = 0
 
 
 class RecoveryProgress(Message, frozen=True, kw_only=True):
@@ -49,5 +45,4 @@ BEGIN_RECOVERY = Endpoint("/v1/begin-recovery", Empty, PendingRestore)
 # It takes the reply of `BEGIN_RECOVERY`. ConflictError if the group was restored since.
 FINISH_RECOVERY = Endpoint("/v1/finish-recovery", PendingRestore, Empty)
 COMPARE_TREE = Endpoint("/v1/compare-tree", TreeQuery, TreeVerdict)
-CHARGE_BRANCH = Endpoint("/v1/charge-branch", AuditedBranch, Empty)  # A repeat changes nothing.
 GET_RECOVERY_PROGRESS = Endpoint("/v1/recovery-progress", Empty, RecoveryProgress)

@@ -64,6 +64,8 @@ class FactsQuery(Message, frozen=True, kw_only=True):
     skips_lost_witnesses: bool = False
     # The end of the prefix that the log is known to share with every vetoing source of the owner.
     max_proven_position: PrefixPosition | None = None
+    # Of the owner's sources. The witnesses' statement repeats, as forks, those that their trees contradict.
+    owner_heads: tuple[StatedHead, ...] = ()
     previews_refill: bool = False  # State the log that a refill would leave, and write nothing.
 
 

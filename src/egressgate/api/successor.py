@@ -1,14 +1,15 @@
-"""What a halted gate tells its owner about the log that a successor replaces."""
+"""What a gate and an owner's command exchange instead of `recovery_facts`, if one of them is of 0.6.0."""
 
-from collections.abc import Iterable
 
 from egressgate.api.log import Message
 from egressgate.ledger.chain import RosterNotes
-from egressgate.ledger.commands import Action, BranchCharge, Withdraw, Withdrawal
-from egressgate.ledger.entries import CommandEntry
-from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.commands import Action, BranchCharge, Withdrawal
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.transport.rpc import Endpoint
+
+FORK_UPGRADE_ADVICE = (
+    "upgrade needed: the log has forked, which only an owner's command of 0.7.0 or later recovers"
+)
 
 
 class BranchState(Message, frozen=True, kw_only=True):
@@ -16,16 +17,6 @@ class BranchState(Message, frozen=True, kw_only=True):
 
     ledger: SiteLedger
     withdrawals: list[Withdrawal]  # Each ends by the date on which it was logged.
-
-
-def summarize_branch(ledger: SiteLedger, entries: Iterable[CommandEntry]) -> BranchState:
-    # A withdrawal that a successor repeated has time 0, and is limited already.
-    withdrawals = [
-        withdrawal.limit_range(convert_to_date(entry.time)) if entry.time else withdrawal
-        for entry in entries
-        if isinstance(withdrawal := entry.parse_command().action, Withdraw)
-    ]
-    return BranchState(ledger=ledger, withdrawals=withdrawals)
 
 
 class PredecessorQuery(Message, frozen=True, kw_only=True):

@@ -1,7 +1,6 @@
 """Step 5 of a release: replicates the witnessed log to the shard's mirror, with no client to prompt it."""
 
 import logging
-from collections.abc import Callable
 
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.api.shard import MAX_RANGE_BYTES, QUOTA_REFUSAL_PREFIX, MirrorHead
@@ -17,12 +16,16 @@ from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.file_delivery import FileDeliverer
 from egressgate.gate.periods import GateLog
 from egressgate.gate.restore_wait import require_settled_restore
+from egressgate.gate.vetoes import SourceHead, compare_head, convert_to_head, halt_for_veto
+from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.erased_payloads import omit_erased_payloads
+from egressgate.signedlog.mirror_check import MirrorHistoryError
 from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.tlog.note import parse_note
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import (
     CALL_TIMEOUT_SECONDS,
@@ -35,10 +38,9 @@ logger = logging.getLogger(__name__)
 
 
 class Deliverer:
-    def __init__(self, log: GateLog, request_copy: Callable[[], None]) -> None:
+    def __init__(self, log: GateLog) -> None:
         self.files = FileDeliverer(log, self._request_head)
         self._log = log
-        self._request_copy = request_copy  # For a mirror that may extend an ended generation.
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
         self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
@@ -154,13 +156,27 @@ class Deliverer:
             except VerificationError as error:
                 if generation == log.store.generation:
                     raise
-                logger.warning(
-                    "the mirror of the ended generation %d differs from it: %s", generation, error.check
-                )
+                self._check_ended_mirror(generation, error)
                 # Nothing is sent to this mirror until its head is a prefix, as that of an emptied shard is.
                 self._observed_generations.add(generation)
                 self._mirror_sizes[generation] = get_deliverable_size(log, generation)
-                self._request_copy()
+
+    def _check_ended_mirror(self, generation: int, error: VerificationError) -> None:
+        """The shard keeps what it has up to the declared end. Any other head halts the log."""
+        if not isinstance(error, MirrorHistoryError) or error.head.checkpoint is None:
+            logger.warning(
+                "the mirror of the ended generation %d differs from it: %s", generation, error.check
+            )
+            return
+        log, note = self._log, parse_note(error.head.checkpoint)
+        checkpoint = find_witnessed_checkpoint(log.store.state.chain, generation, note)
+        # A successor that no witness has cosigned is discarded instead, if its predecessor has continued.
+        if checkpoint and log.store.head.checkpoint:
+            halt_for_veto(
+                log,
+                "the mirror of an ended generation",
+                [SourceHead(compare_head(log, generation, convert_to_head(checkpoint)))],
+            )
 
     async def _complete_mirror(self, generation: int) -> None:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""

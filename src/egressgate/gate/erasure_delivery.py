@@ -1,6 +1,10 @@
-"""Sends each witnessed `erase` and `set-retention` to the site's former shards, which get no entries."""
+"""Sends each witnessed `erase` and `set-retention` to the site's former shards, which get no entries.
+
+The present shard gets each `erase` of an ended generation that the successor has not repeated.
+"""
 
 import asyncio
+import datetime
 import functools
 import itertools
 import logging
@@ -30,12 +34,13 @@ async def deliver_erasures_forever(log: GateLog) -> None:
 
     def has_work() -> bool:
         ledger = log.store.state
-        may_have_erasure = ledger.erasure_policy or log.store.generation
-        return bool(may_have_erasure and ledger.time and list_move_epochs(ledger.chain.rosters))
+        if log.store.generation:
+            return bool(ledger.time) or ledger.is_closed
+        return bool(ledger.erasure_policy and ledger.time and list_move_epochs(ledger.chain.rosters))
 
     def get_inputs() -> tuple[object, ...]:
-        ended_sizes = [head.witnessed_size for head in log.store.heads[:-1]]
-        return log.store.state.erasure_policy, log.store.state.roster_notes, ended_sizes
+        ledger = log.store.state
+        return ledger.erasure_policy, ledger.roster_notes, ledger.closed_through, bool(ledger.time)
 
     def has_changed(inputs: tuple[object, ...]) -> bool:
         return get_inputs() != inputs
@@ -45,7 +50,7 @@ async def deliver_erasures_forever(log: GateLog) -> None:
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(_update_mirror_forever(log, ledger, mirror))
-                for epoch in list_move_epochs(ledger.chain.rosters)
+                for epoch in (*list_move_epochs(ledger.chain.rosters), len(ledger.roster_notes))
                 if (mirror := ledger.chain.rosters[epoch - 1].mirror)
             ]
             await log.wait_as_leader(functools.partial(has_changed, get_inputs()))
@@ -57,44 +62,46 @@ async def _update_mirror_forever(log: GateLog, ledger: SiteLedger, mirror: Mirro
     retry_seconds = MIN_PAUSE_SECONDS
     while await log.wait_as_leader(lambda: log.may_deliver and log.store.head.witnessed_size >= ledger.size):
         try:
-            for proof in _list_proofs(log, ledger):
+            for proof in _list_proofs(log, ledger, is_former=mirror != ledger.chain.roster.mirror):
                 await log.get_mirror().send_erasure(mirror, proof)
         except NotLeaderError:
             raise
         except EgressGateError as error:
-            logger.warning("%s, a shard that the site left, lacks an erasure: %s", mirror.shard, error)
+            logger.warning("%s lacks an erasure: %s", mirror.shard, error)
             await asyncio.sleep(retry_seconds)
             retry_seconds = min(2 * retry_seconds, MAX_FORMER_RETRY_SECONDS)
         else:
             await asyncio.sleep(SECONDS_PER_DAY)
 
 
-def _list_proofs(log: GateLog, ledger: SiteLedger) -> list[ErasureProof]:
+def _list_proofs(log: GateLog, ledger: SiteLedger, *, is_former: bool) -> list[ErasureProof]:
     """Prove each command of the witnessed `ledger`, and each earlier erasure that it has not repeated."""
     generation, checkpoint, proofs = ledger.chain.roster.generation, log.store.head.checkpoint, []
     if checkpoint is None or generation != log.store.generation:
         return []
-    for sequence in range(ledger.next_sequence):
+    for sequence in range(ledger.next_sequence) if is_former and ledger.time else ():
         entry = ledger.decode_entry(_read_entry(log, generation, index := find_command_index(log, sequence)))
         if isinstance(entry, CommandEntry) and isinstance(entry.parse_command().action, Erase | SetRetention):
             proofs.append(_build_proof(log, ledger, checkpoint, index))
     for ended_generation, final_head in map_final_heads(ledger.chain).items():
         checkpoint = log.store.get_head(ended_generation).checkpoint
         if checkpoint is not None and checkpoint.size <= final_head.size:
-            indexes = _iterate_late_erasures(log, ledger, checkpoint)
+            indexes = _iterate_unrepeated_erasures(log, ledger, checkpoint)
             proofs += [_build_proof(log, ledger, checkpoint, index) for index in indexes]
     return proofs
 
 
-def _iterate_late_erasures(log: GateLog, ledger: SiteLedger, checkpoint: StoreCheckpoint) -> Iterator[int]:
-    """Yield the index of each `erase` in an ended log's `checkpoint` that returned after a successor's start.
+def _iterate_unrepeated_erasures(
+    log: GateLog, ledger: SiteLedger, checkpoint: StoreCheckpoint
+) -> Iterator[int]:
+    """Yield the index of each `erase` in an ended log's `checkpoint` that `ledger` has not repeated.
 
     A proof applies to every generation, so `ledger` must have closed its windows.
     """
-    if ledger.closed_through is None:
+    if ledger.closed_through is None and not ledger.is_closed:
         return
     closed, repeated = (
-        Erase(last_window=ledger.closed_through),
+        Erase(last_window=ledger.closed_through or datetime.date.max),
         ErasedWindows(ranges=ledger.erasure_policy.ranges),
     )
     for sequence in itertools.count():

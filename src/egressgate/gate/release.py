@@ -12,7 +12,6 @@ from egressgate.errors import SignatureError, UnavailableError
 from egressgate.gate.deliverable_entries import get_deliverable_size
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.event_log import log_release
-from egressgate.gate.late_entries import UNREAD_SHARD_REASON, awaits_shard_entries
 from egressgate.gate.payload_arrival import find_release_status
 from egressgate.gate.payload_builder import MissingTotalsError
 from egressgate.gate.periods import GateLog
@@ -23,7 +22,7 @@ from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_rele
 from egressgate.ledger.erasure import ERASED_REASON
 from egressgate.node.waiting import open_task_scope
 from egressgate.tlog.merkle import build_inclusion_proofs
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
 _LOSS_REASON = "no replica and no shard has its payload; it stays charged, and cannot be released again"
@@ -77,8 +76,6 @@ async def run_release(
 
     # 2. A known key keeps its stored bytes. For each other key, the charge, the entry and the noised payload
     #    commit as one record. A crash before the commit loses only noise that nobody has seen.
-    if not await _wait_for_ended_logs(log, request, request.totals, request.wait_seconds):
-        return _build_reply(log, request, log.store.generation, {}, {}, UNREAD_SHARD_REASON, None)
     if positions := _find_releases(log, request, request.totals):
         await log.confirm_leadership()  # Another leader may have logged the revocation of this client.
     refusals: dict[str, str] = {}
@@ -130,33 +127,11 @@ async def run_release(
 
 async def find_released_queries(log: GateLog, request: WindowRequest) -> WindowQueries:
     await log.confirm_leadership()
-    if not await _wait_for_ended_logs(log, request, None, CALL_TIMEOUT_SECONDS / 2):
-        raise UnavailableError(UNREAD_SHARD_REASON)
     store, prefix = log.store, format_release_key(request.window, "")
     names = set(store.state.query_bits)  # `_find_releases` detects an index that lacks a key of the ledger.
     for generation in range(len(store.heads)):
         names.update(store.list_key_suffixes(generation, prefix))
     return WindowQueries(window=request.window, queries=list(_find_releases(log, request, sorted(names))))
-
-
-async def _wait_for_ended_logs(
-    log: GateLog,
-    request: ReleaseRequest | WindowRequest,
-    queries: Collection[str] | None,
-    timeout_seconds: float,
-) -> bool:
-    """Return False if only the shard may have the original of one of `queries`. None selects all."""
-
-    def is_known() -> bool:
-        closed_through = log.store.state.closed_through
-        return (
-            closed_through is None
-            or request.window > closed_through
-            or not awaits_shard_entries(log)
-            or (queries is not None and len(_find_releases(log, request, queries)) == len(queries))
-        )
-
-    return is_known() or await log.wait_as_leader(is_known, timeout_seconds)
 
 
 def _find_releases(

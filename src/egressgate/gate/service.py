@@ -46,7 +46,6 @@ from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.erasure_delivery import deliver_erasures_forever
 from egressgate.gate.file_progress import read_file_progress
-from egressgate.gate.late_entries import LateEntryCopier
 from egressgate.gate.missed_rosters import GateReplicaLog, MissedRosters
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.payload_loss import log_payload_loss
@@ -61,7 +60,6 @@ from egressgate.gate.recovery import refill
 from egressgate.gate.recovery.routes import add_recovery_routes
 from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.restore_wait import describe_restore_delay
-from egressgate.gate.returned_entries import copy_returned_entries_forever
 from egressgate.gate.roster_delivery import deliver_rosters_forever
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import log_stops_forever, read_stop_state, stop_releases
@@ -103,8 +101,7 @@ class GateService:
         self._bootstrap = settings.bootstrap
         self._sequencer = Sequencer(log, sampler)
         self._uploads = uploads = TotalsUploads(log, sampler)
-        self._late_entry_copier = LateEntryCopier(log)
-        self._deliverer = Deliverer(log, self._late_entry_copier.request_copy)
+        self._deliverer = Deliverer(log)
         self._missed_rosters = MissedRosters(log)
         self._path_checker = PathChecker(log)
         self._forwarder = log.create_forwarder(
@@ -173,8 +170,6 @@ class GateService:
                 self._sequencer.sequence_forever,
                 self._deliverer.deliver_forever,
                 self._deliverer.files.deliver_forever,
-                self._late_entry_copier.copy_forever,
-                functools.partial(copy_returned_entries_forever, self.log),
                 functools.partial(
                     self.log.search_files_forever, functools.partial(log_payload_loss, self.log)
                 ),

@@ -1,6 +1,8 @@
 """Compares a source's tree head with the log, and halts the log for one that no successor has paid for."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -12,6 +14,11 @@ from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import compute_root
+
+
+class SourceHead(NamedTuple):
+    stated: StatedHead
+    shared_size: int = 0  # For a fork: both branches are known to have this many first entries.
 
 
 def compute_head(log: GateLog, generation: int, size: int) -> TreeHead:
@@ -45,19 +52,38 @@ def is_listed(log: GateLog, stated: StatedHead) -> bool:
     return not is_vetoing(log, replace(stated, relation=LogRelation.FORKED))
 
 
-def halt_for_veto(log: GateLog, source: str, heads: Sequence[StatedHead]) -> None:
-    """Halt until a refill or a successor covers all of `heads`. The caller has confirmed its leadership."""
+@dataclass(frozen=True, slots=True)
+class _Veto:
+    """Describes the first of `heads` that neither a refill nor a successor has covered."""
 
-    def describe_veto() -> str | None:
-        for stated in heads:
-            generation, head, is_forked = (
-                stated.generation,
-                stated.head,
-                stated.relation is LogRelation.FORKED,
+    log: GateLog
+    heads: Sequence[SourceHead]
+    first_generation: int  # A refill changes no earlier one.
+
+    def list_heads(self) -> list[SourceHead]:
+        def is_refilled(stated: StatedHead) -> bool:
+            relation = compare_head(self.log, stated.generation, stated.head).relation
+            return stated.generation >= self.first_generation and relation is LogRelation.PREFIX
+
+        return [
+            head for head in self.heads if not is_refilled(head.stated) and is_vetoing(self.log, head.stated)
+        ]
+
+    def __call__(self) -> str | None:
+        for stated, _ in self.list_heads():
+            return (
+                f"a tree of size {stated.head.size} in generation {stated.generation}, which this log lacks"
             )
-            if is_vetoing(log, compare_head(log, generation, head, is_forked=is_forked)):
-                return f"a tree of size {head.size} in generation {generation}, which this log lacks"
         return None
 
-    if describe_veto():
-        log.refiller.record_veto(source, describe_veto)
+
+def halt_for_veto(log: GateLog, source: str, heads: Sequence[SourceHead]) -> None:
+    """Halt until a refill or a successor covers all of `heads`. The caller has confirmed its leadership."""
+    if (veto := _Veto(log, heads, log.store.generation)).list_heads():
+        log.refiller.record_veto(source, veto)
+
+
+def list_halting_heads(log: GateLog) -> list[SourceHead]:
+    """Return the heads of `halt_for_veto` that still veto. Their sources may be silent by now."""
+    vetoes = (report.describe_veto for report in log.refiller.list_reports())
+    return [head for veto in vetoes if isinstance(veto, _Veto) for head in veto.list_heads()]

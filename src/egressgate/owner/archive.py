@@ -17,7 +17,17 @@ from egressgate.api.log import Acknowledgement
 from egressgate.errors import VerificationError
 from egressgate.ledger.abandoned_branches import describe_branch, find_fork_epoch
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Close, Command, Pause, Resume, StartSuccessor, Withdraw
+from egressgate.ledger.commands import (
+    NO_EXPIRY,
+    ApprovePlan,
+    Close,
+    Command,
+    Pause,
+    Resume,
+    SetBudget,
+    StartSuccessor,
+    Withdraw,
+)
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -43,6 +53,21 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     def command(self) -> Command:
         return parse_statement(self.note, Command).body
 
+    @property
+    def is_in_bootstrap(self) -> bool:
+        """Whether it is one of a log's first commands, which are not acknowledged one by one."""
+        if (command := self.command).expires_at is not None:
+            return command.expires_at == NO_EXPIRY
+        return (
+            command.sequence < 2 and not self.log_time and isinstance(command.action, SetBudget | ApprovePlan)
+        )
+
+    @property
+    def entry_time(self) -> int:
+        """The time of its entry, or else an earlier one. It is 0 if unknown, or in a bootstrap."""
+        proof = self.acknowledgement
+        return SiteLedger.decode_entry(proof.entry).time if proof else self.log_time
+
     def list_candidates(self) -> list["CommandCopy"]:
         """Return each command that the log can have at this sequence number."""
         return [*self.alternatives, msgspec.structs.replace(self, alternatives=())]
@@ -51,9 +76,7 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
         """Return the command's withdrawal, ending by its own date, so that repeating it adds no window."""
         if not isinstance(action := self.command.action, Withdraw):
             return None
-        proof = self.acknowledgement
-        time_seconds = SiteLedger.decode_entry(proof.entry).time if proof else self.log_time
-        return action.limit_range(convert_to_date(time_seconds)) if time_seconds else action
+        return action.limit_range(convert_to_date(self.entry_time)) if self.entry_time else action
 
 
 class _ChainCopy(msgspec.Struct, frozen=True, kw_only=True):
@@ -177,6 +200,12 @@ class Archive:
         """Return the copies from `first_sequence` on, in order."""
         files = sorted((self.directory / "commands" / str(generation)).glob("*.json"))
         return [read_json_file(file, CommandCopy) for file in files if int(file.stem) >= first_sequence]
+
+    def list_checkpoints(self, generation: int) -> list[bytes]:
+        """Return the witnessed checkpoint of each acknowledged command, in order."""
+        return [
+            copy.acknowledgement.checkpoint for copy in self.list_commands(generation) if copy.acknowledgement
+        ]
 
     def list_lost_command_files(self, ledger: SiteLedger) -> list[Path]:
         """Return the copies of the commands that the gate acknowledged and that `ledger` lacks."""

@@ -31,4 +31,7 @@ def sign_bootstrap(
     )
     for note, payload in bootstrap.commands:
         archive.store_command(roster.generation, CommandCopy(note=note, payload=payload))
+    for copy in archive.list_commands(roster.generation, len(commands)):
+        if copy.is_in_bootstrap:  # An interrupted run had signed a longer one.
+            archive.remove_command(roster.generation, copy)
     return bootstrap

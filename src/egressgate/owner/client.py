@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import functools
 import logging
 import math
@@ -16,8 +15,7 @@ import msgspec
 from egressgate.api.gate import GET_POLICY
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
-from egressgate.api.recovery import BEGIN_RECOVERY, FINISH_RECOVERY
-from egressgate.api.stop import GET_STOP, StopReply
+from egressgate.api.stop import StopReply
 from egressgate.authorization.replica_serials import refuse_replaced_replicas
 from egressgate.errors import (
     ConflictError,
@@ -28,7 +26,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.chain import RosterChain, RosterNotes, Trust
+from egressgate.ledger.chain import RosterChain, Trust
 from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.node.event_loop import run_event_loop
@@ -40,26 +38,19 @@ from egressgate.owner.files import hold_lock
 from egressgate.owner.limits import CheckSteps, estimate_gate_time, submit_activation, submit_limits
 from egressgate.owner.overridden_witnesses import send_site_overrides
 from egressgate.owner.policy import Policy, summarize_policy
+from egressgate.owner.recovery.assessment import DEFAULT_SETTINGS, RecoverySettings
 from egressgate.owner.recovery.command import (
-    Recovery,
     is_awaiting_recovery,
+    preview_recovery,
     recover_log,
-    restore_stop_before_refill,
     wait_for_copies,
 )
-from egressgate.owner.recovery.evidence import AuditedLog, Evidence, describe_uncounted_copy
-from egressgate.owner.recovery.legacy_recovery import submit_deferred_budget
+from egressgate.owner.recovery.evidence import AuditedLog, Evidence
 from egressgate.owner.recovery.lost_moves import fetch_lost_chains
 from egressgate.owner.recovery.lost_rotation import restore_owner_rotation
-from egressgate.owner.recovery.lost_withdrawals import FetchWithdrawals, stop_for_lost_withdrawals
 from egressgate.owner.recovery.lost_witnesses import fetch_witness_checkpoints
-from egressgate.owner.recovery.merged_entries import (
-    FindMergedTree,
-    UnreadUsageError,
-    charge_ended_trees,
-    describe_merged_tree,
-    list_merged_charges,
-)
+from egressgate.owner.recovery.model_log import fetch_model_log_claims
+from egressgate.owner.recovery.result import Recovery
 from egressgate.owner.repeated_commands import confirm_logged_action
 from egressgate.owner.session import (
     LogSession,
@@ -77,7 +68,6 @@ from egressgate.owner.stop import (
     submit_resume,
     submit_stop,
 )
-from egressgate.owner.supersession import ReplaceKey, refuse_new_key
 from egressgate.owner.withdrawal import check_selection, submit_withdrawal
 from egressgate.privacy.plan import Plan
 from egressgate.transport.concurrency import abort_on_failure
@@ -245,139 +235,59 @@ class Owner(LogClient):
 
     def recover_gate(
         self,
-        *,
-        skips_former_shard: bool = False,
-        skips_lost_witnesses: bool = False,
-        skips_model_log: bool = False,
-        accepted_branches: tuple[str, ...] = (),
-        replace_key: ReplaceKey = refuse_new_key,
+        settings: RecoverySettings = DEFAULT_SETTINGS,
         read_audited_log: Callable[[], Awaitable[AuditedLog]] | None = None,
-        find_merged_tree: FindMergedTree | None = None,
-        fetch_withdrawals: FetchWithdrawals | None = None,
+        *,
+        is_dry_run: bool = False,
     ) -> Recovery:
-        """`replace_key` writes a successor's new key, if it must repeat a rotation of another branch.
+        """`read_audited_log` returns the auditor's copy, which can show lost entries and a lost move."""
 
-        `read_audited_log` returns the auditor's copy, which can show lost entries and a lost move.
-        `find_merged_tree` is `find_lost_merged_tree` for this owner's configuration file.
-        `fetch_withdrawals` is `fetch_registered_withdrawals` for that file.
-        `accepted_branches` has the digests of `--accept-branch`.
-        """
-
-        find_tree = None if skips_model_log else find_merged_tree
-
-        async def recover_stop_and_log(session: LogSession) -> Recovery:
-            pending_restore = await session.call_endpoint(BEGIN_RECOVERY, Empty())
-            is_restored = pending_restore.restore_id is not None
-            is_stopped = await restore_stop_before_refill(session)  # A recovered gate admits releases.
+        async def read_evidence(session: LogSession) -> Evidence:
             audited = await read_audited_log() if read_audited_log else AuditedLog()
-            witness_checkpoints = (
-                await fetch_witness_checkpoints(session, self._config_file) if skips_lost_witnesses else ()
-            )
-            list_charges = find_tree and functools.partial(
-                list_merged_charges,
-                find_tree,
-                session,
-                audited.copies,
-                accepted_branches,
-                is_restored=is_restored,
-            )
-            evidence = Evidence(audited.copies, witness_checkpoints, list_charges)
-            lost_chains = await self._fetch_lost_chains(
-                session,
+            checkpoints: tuple[bytes, ...] = ()
+            if settings.skips_lost_witnesses:
+                checkpoints = await fetch_witness_checkpoints(session, self._config_file)
+            lost_chains = await fetch_lost_chains(
+                self._config_file,
+                self.archive,
+                (await session.call_endpoint(GET_POLICY, Empty())).ledger.roster_notes,
                 audited.roster_notes,
-                skips_former_shard=skips_former_shard,
-                skips_model_log=skips_model_log,
+                skips_former_shard=settings.skips_former_shard,
+                skips_model_log=settings.skips_model_log,
+                timeout_seconds=max(0.0, session.deadline - asyncio.get_running_loop().time()),
             )
-            recover_from_evidence = functools.partial(
-                recover_log,
-                session,
+            return Evidence(
+                audited_copies=audited.copies,
+                witness_checkpoints=checkpoints,
                 lost_chains=lost_chains,
-                accepted_branches=accepted_branches,
-                skips_former_shard=skips_former_shard,
-                skips_lost_witnesses=skips_lost_witnesses,
-                replace_key=replace_key,
-            )
-            recovery, merged_reason = await recover_from_evidence(evidence=evidence), None
-            lost_withdrawals: tuple[str, ...] = ()
-            if find_tree and not recovery.successor:
-                tree = None
-                try:
-                    chain = (await fetch_policy(session)).ledger.chain
-                    tree = await find_tree(session, chain, chain.roster.generation)
-                    await charge_ended_trees(find_tree, session, audited.copies, accepted_branches)
-                    if fetch_withdrawals and tree is None:  # A lost tree needs a successor.
-                        lost_withdrawals = await stop_for_lost_withdrawals(session, fetch_withdrawals)
-                except UnavailableError as error:
-                    merged_reason = str(error)
-                except UnreadUsageError as error:
-                    if is_restored:
-                        merged_reason = str(error)
-                    else:  # The auditor's key may exist only on another machine.
-                        logger.warning("%s", error)
-                # A successor would turn a false claim into a lost entry, so the owner must confirm it.
-                if tree and tree.head.root in accepted_branches:
-                    evidence = dataclasses.replace(
-                        evidence, witness_checkpoints=(*witness_checkpoints, tree.note)
-                    )
-                    repeated = await recover_from_evidence(evidence=evidence)
-                    refilled_count = recovery.refilled_count + repeated.refilled_count
-                    recovery = msgspec.structs.replace(repeated, refilled_count=refilled_count)
-                elif tree:
-                    merged_reason = describe_merged_tree(tree)
-            # The refill may have copied back the resume that ended the pause which the gate showed at first.
-            is_stopped = is_stopped or await restore_stop_before_refill(session)
-            # The pending stop is read first, because the gate may log it at any time.
-            is_stopped = is_stopped or (await session.call_endpoint(GET_STOP, Empty())).stop is not None
-            ledger = (await fetch_policy(session)).ledger
-            is_paused_successor = ledger.forfeit is not None and ledger.is_paused and not recovery.successor
-            is_stopped = is_stopped or ledger.stop_id is not None or is_paused_successor
-            uncounted_reason = await describe_uncounted_copy(session, ledger.chain, evidence)
-            if not (merged_reason or uncounted_reason):
-                try:
-                    await session.call_endpoint(FINISH_RECOVERY, pending_restore)
-                except ConflictError as error:  # Another run can finish the recovery.
-                    raise UnavailableError(str(error)) from error
-                await submit_deferred_budget(session)
-            progress = await wait_for_copies(session)
-            return msgspec.structs.replace(
-                recovery,
-                is_stopped=is_stopped and not ledger.is_closed,
-                lost_withdrawals=lost_withdrawals,
-                unfinished_reason=merged_reason or uncounted_reason or progress.delay_reason,
-                missing_file_count=progress.missing_file_count,
+                fetch_claims=functools.partial(fetch_model_log_claims, self._config_file, session),
             )
 
-        async def recover_and_send_overrides(session: LogSession) -> Recovery:
+        async def run_preview(session: LogSession) -> Recovery:
+            return await preview_recovery(session, settings, await read_evidence(session))
+
+        async def run_recovery(session: LogSession) -> Recovery:
             try:
-                return await recover_stop_and_log(session)
+                recovery = await recover_log(session, settings, functools.partial(read_evidence, session))
+                if recovery.is_preview or recovery.unfinished_reason:
+                    return recovery
+                progress = await wait_for_copies(session)
+                return msgspec.structs.replace(
+                    recovery,
+                    unfinished_reason=progress.delay_reason,
+                    missing_file_count=progress.missing_file_count,
+                )
             finally:  # Also after a failure: a shard that lacks an override may have refused the refill.
                 await send_site_overrides(self._config_file, session.archive)
 
+        if is_dry_run:
+            return self.run_operation(run_preview)
         try:
-            return self.run_operation(recover_and_send_overrides)
+            return self.run_operation(run_recovery)
         except SignatureNeededError:
             if not run_event_loop(restore_owner_rotation(self._config_file, self.archive, self.signer)):
                 raise
-        return self.run_operation(recover_and_send_overrides)
-
-    async def _fetch_lost_chains(
-        self,
-        session: LogSession,
-        audited_notes: RosterNotes,
-        *,
-        skips_former_shard: bool,
-        skips_model_log: bool,
-    ) -> tuple[RosterNotes, ...]:
-        gate_notes = (await session.call_endpoint(GET_POLICY, Empty())).ledger.roster_notes
-        return await fetch_lost_chains(
-            self._config_file,
-            self.archive,
-            gate_notes,
-            audited_notes,
-            skips_former_shard=skips_former_shard,
-            skips_model_log=skips_model_log,
-            timeout_seconds=max(0.0, session.deadline - asyncio.get_running_loop().time()),
-        )
+        return self.run_operation(run_recovery)
 
     def _stop_releases(self) -> StopReply:
         self.archive.renew_stop_id()

@@ -24,7 +24,6 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.payload_file import PayloadFile
@@ -254,11 +253,11 @@ class SignedLog(Generic[State]):
 
     async def _confirm_complete_log(self) -> None:
         """Raise unless this leader's log covers the present heads of the witnesses and of the mirror."""
-        is_covered = await self.request_round() is not None and await self.refiller.inspect_mirror()
+        # A halt outlasts many sweeps, and each round would ask every witness.
+        is_checked = not self.is_halted() and await self.request_round() is not None
+        is_covered = is_checked and await self.refiller.inspect_mirror()
         await self.confirm_leadership()
-        heads, final_heads = self.store.heads, map_final_heads(self.store.state.chain)
-        has_gap = any(heads[generation].size < head.size for generation, head in final_heads.items())
-        if has_gap or not is_covered or not self.is_checked or self.is_halted():
+        if not is_covered or not self.is_checked or self.is_halted():
             raise UnavailableError("the log may lack entries that its witnesses or its mirror hold")
 
     async def confirm_leadership(self) -> None:

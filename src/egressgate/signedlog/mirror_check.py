@@ -44,11 +44,17 @@ _PROOF_DECODER = msgspec.msgpack.Decoder(tuple[RosterNotes, bytes])
 _CHECKED_SETTING = "mirror-checked/1"
 
 
+class MirrorHistoryError(VerificationError):
+    def __init__(self, head: MirrorHead, detail: str) -> None:
+        super().__init__("mirror-history", detail)
+        self.head = head
+
+
 class MirrorCheck:
     """Lives for one term of leadership."""
 
     def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
-        self.has_mismatch = False  # The shard has shown something other than a prefix of the log.
+        self.has_mismatch = False  # The shard has contradicted or passed the newest generation.
         self._replica = replica
         self._publisher = publisher
         self._proven_notes: set[bytes] = set()
@@ -165,7 +171,7 @@ class MirrorCheck:
         replica = self._replica
         if _is_prefix(replica.store, generation, head):
             return True
-        self.has_mismatch = True
+        self.has_mismatch |= generation >= replica.store.generation
         # A deposed leader is behind the mirror too. Only the current leader's lag is a rollback.
         await replica.node.confirm_leadership()
         if _is_prefix(replica.store, generation, head):
@@ -213,8 +219,8 @@ class MirrorCheck:
             await self._replica.commit_record(StoreSetting(_PROOF_SETTING, previous, self._proof))
 
     def _build_error(self, generation: int, head: MirrorHead) -> VerificationError:
-        return VerificationError(
-            "mirror-history",
+        return MirrorHistoryError(
+            head,
             f"the mirror's {head.size} entries of generation {generation} are not a prefix of this log, "
             f"so it gets no more; {describe_recovery(self._replica.store.state.chain)}",
         )

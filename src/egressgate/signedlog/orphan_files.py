@@ -5,7 +5,6 @@ replica deletes nothing until its leader has confirmed that the log is complete.
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
@@ -15,7 +14,7 @@ import msgspec
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.payload_store import TRANSFER_IDLE_SECONDS
 from egressgate.signedlog.replica import LogReplica
-from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.timing import LONG_OUTAGE_BACKOFF_SECONDS, MAX_CALL_SECONDS
 
 SWEEP_INTERVAL_SECONDS = TRANSFER_IDLE_SECONDS
 
@@ -40,8 +39,10 @@ class OrphanCollector:
     async def collect_forever(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
-            with contextlib.suppress(EgressGateError, TimeoutError):
+            try:
                 await self.delete_orphans()
+            except (EgressGateError, TimeoutError):  # The leader, its witnesses or its shard are unavailable.
+                await asyncio.sleep(LONG_OUTAGE_BACKOFF_SECONDS)
 
     async def delete_orphans(self) -> None:
         node, payloads = self._node, self._replica.payloads

@@ -47,7 +47,7 @@ class StoreReceipt(msgspec.Struct, frozen=True, array_like=True, tag="receipt/1"
 
 
 class ExtendEndedLog(AppendLeaves, frozen=True, array_like=True, tag="extend-ended/1"):
-    """One page of the mirror of an ended `generation`. `leaves` omits those that the log already has."""
+    """One page of the mirror of an ended `generation`. Only releases up to 0.6.0 wrote it."""
 
     is_refilled = True
 

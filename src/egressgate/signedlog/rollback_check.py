@@ -37,8 +37,6 @@ ARCHIVE_SOURCE = "the owner's archive"
 # Its report has a checkpoint that the owner has read in the archive, the auditor's state or a witness.
 EVIDENCE_SOURCE = "the owner's archive, the auditor's state or a rebooted witness"
 KEY_DIRECTORY_SOURCE = "key_directory"  # Its report has a chain whose last handover nobody can sign.
-# A refill has left the log complete. Only its presence counts.
-RECOVERED_NOTE_SETTING = "recovered-note/1"
 
 
 @dataclass(frozen=True, slots=True)
@@ -215,14 +213,6 @@ def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     if checkpoint != store.build_checkpoint(checkpoint.size):
         return f"a different tree of size {checkpoint.size}"
     return None
-
-
-def find_forked_mirror(rollback: Rollback, store: LogView[Any]) -> Checkpoint | None:
-    """After a refill, return the newest checkpoint of a mirror that the log could not adopt."""
-    reports = [
-        each for each in rollback.reports if each.source == MIRROR_SOURCE and describe_difference(each, store)
-    ]
-    return max(reports, key=lambda report: report.generation).checkpoint if reports else None
 
 
 def list_unlisted_reports(chain: RosterChain, reports: list[Report]) -> list[Report]:

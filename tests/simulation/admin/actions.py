@@ -401,6 +401,14 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
         oracle.withheld_windows |= {each["window"] for each in result.output.get("withheld_releases", ())}
         if result.output["successor"]:
             simulation.counts["successors"] += 1
+            if result.output["successor"]["full_forfeit_reasons"] == []:
+                simulation.counts["bounded successors"] += 1
+                is_first = result.output["successor"]["origin"].endswith("/1")
+                require(
+                    not (is_first and result.output.get("withheld_releases")),
+                    "needless-withholding",
+                    f"{result.output}",
+                )
             require(simulation.counts["restores of gate"], "needless-successor", f"{result.output}")
             check_successor_is_needed(simulation, recovery, result.output)
     return result

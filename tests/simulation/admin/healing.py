@@ -35,7 +35,7 @@ def heal_and_check(simulation: Simulation) -> None:
     actions.heal_links(simulation)
     actions.start_hosts(simulation)
     simulation.cluster.copy_gate_keys()  # If every party lost a replacement, the former key applies again.
-    stored_digests, logged_releases = _list_stored_digests(simulation), _list_kept_releases(simulation)
+    stored_entries, logged_releases = _list_stored_entries(simulation), _list_kept_releases(simulation)
     known_rho = compute_known_rho(simulation)
 
     # 1. The runbook recovers both logs, and finishes or cancels a roster change.
@@ -64,13 +64,7 @@ def heal_and_check(simulation: Simulation) -> None:
         _release_in_new_period(simulation)
 
     # 4. Nothing is lost, a merge succeeds, and the audit is proven.
-    # Restored witnesses may be unable to prove that a logged release precedes the successor.
-    logged_digests = [
-        fact.value.logged_digests
-        for fact in logged_releases
-        if not ("witnesses" in fact.restored_holders and fact.value.window in oracle.withheld_windows)
-    ]
-    _check_deliveries(simulation, stored_digests.union(*logged_digests))
+    _check_deliveries(simulation, _list_expected_digests(simulation, stored_entries, logged_releases))
     if has_model_log:
         _check_lineage(simulation)
 
@@ -121,14 +115,35 @@ def _confirm_rosters(simulation: Simulation) -> None:
     simulation.counts["confirmations by the operator"] += 1
 
 
-def _list_stored_digests(simulation: Simulation) -> set[str]:
-    """Return the payload digest of each release on a shard's disk."""
-    return {
-        json.loads(entry)["payload_sha256"]
+def _list_stored_entries(simulation: Simulation) -> list[bytes]:
+    """Return the entry of each release on a shard's disk."""
+    return [
+        entry
         for fact in simulation.oracle.list_facts("release")
         for entry in fact.value.sent_entries.values()
         if _has_entry(simulation.cluster.list_hosts("shard"), entry)
+    ]
+
+
+def _list_expected_digests(
+    simulation: Simulation, stored_entries: list[bytes], logged_releases: list[Fact]
+) -> set[str]:
+    """An ended generation is final: the gate sends none that it has named, and moves none that it lacks."""
+    oracle, gates = simulation.oracle, simulation.cluster.list_hosts("gate")
+    may_stay_behind = simulation.counts["successors"] and oracle.list_facts("move")
+    digests = {
+        json.loads(entry)["payload_sha256"]
+        for entry in stored_entries
+        if not may_stay_behind
+        or (_has_entry(gates, entry) and json.loads(entry)["window"] not in oracle.withheld_windows)
     }
+    return digests.union(
+        *(
+            fact.value.logged_digests
+            for fact in logged_releases
+            if fact.value.window not in oracle.withheld_windows
+        )
+    )
 
 
 def _list_kept_releases(simulation: Simulation) -> list[Fact]:
@@ -207,13 +222,6 @@ def _recover_with_owner_access(simulation: Simulation, option: str = "") -> Comm
         and _SILENT_WITNESSES_PATTERN.search(str(result))
     ):
         _confirm_rosters(simulation)
-        result = actions.recover_gate(simulation, option)
-    if simulation.counts["restores of owner"] and "only a recovered gate can renew" in str(result):
-        # The auditor's file has the key of a rotation that the restores lost, and the former key is gone.
-        result = actions.recover_gate(simulation, option, "--skip-model-log")
-    if "`roster rotate-key auditor` renews" in result.output.get("unfinished_reason", ""):
-        actions.cancel_roster_change(simulation)
-        actions.rotate_auditor_key(simulation)
         result = actions.recover_gate(simulation, option)
     return result
 

@@ -6,9 +6,7 @@ from msgspec.structs import replace
 
 from egressgate.admin import roster_changes
 from egressgate.authorization.missed_revocations import MissedRevocations
-from egressgate.gate import late_entries
 from egressgate.gate.recovery import refill as gate_recovery
-from egressgate.gate.recovery import successor
 from egressgate.ledger import site_ledger
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.forfeit import build_forfeited_period
@@ -16,17 +14,12 @@ from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import TreeHead
 from egressgate.owner import client
 from egressgate.owner.recovery import command as recovery
+from egressgate.owner.recovery import cost, decision
 from egressgate.owner.recovery.successor import draft_successor
-from egressgate.signedlog.mirror_copy import CopyResult, MirrorCopier
 from egressgate.tlog.merkle import EMPTY_ROOT
 from tests.simulation.mutation_registry import MutationRegistry
 
 MUTATIONS = MutationRegistry()
-
-
-async def _copy_no_ended_generation(copier, chain, generation, *arguments, copy=MirrorCopier.copy_generation):
-    has_ended = generation < copier._store.generation
-    return CopyResult() if has_ended else await copy(copier, chain, generation, *arguments)
 
 
 def _open_period_without_closing(ledger, entry, open_period=site_ledger.SiteLedger._open_period):
@@ -50,31 +43,23 @@ MUTATIONS.add_mutation(
     "successor-drops-withdrawals", (recovery, "draft_successor", _draft_without_withdrawals)
 )
 MUTATIONS.add_mutation(
-    "recovery-drops-stop", (client, "restore_stop_before_refill", AsyncMock(return_value=False))
+    "recovery-drops-stop", (recovery, "restore_stop_before_refill", AsyncMock(return_value=False))
 )
 MUTATIONS.add_mutation(
     "revocation-is-not-confirmed",
     (roster_changes, "confirm_revocation", AsyncMock()),
     (MissedRevocations, "check_reader", AsyncMock()),
 )
-MUTATIONS.add_mutation(
-    "late-branch-is-not-charged",
-    (gate_recovery, "log_branch_spend", AsyncMock()),
-    (late_entries, "log_branch_spend", AsyncMock()),
-)
-MUTATIONS.add_mutation(
-    "witnessed-fork-is-ignored", (successor, "find_witnessed_fork", AsyncMock(return_value=None))
-)
+MUTATIONS.add_mutation("fork-counts-as-one-branch", (decision, "_count_branches", lambda *_: 1))
+MUTATIONS.add_mutation("bounded-forfeit-is-empty", (cost, "_compute_lost_spend", lambda *_: (0, 0)))
 MUTATIONS.add_mutation("repeated-command-is-not-archived", (client, "confirm_logged_action", AsyncMock()))
 MUTATIONS.add_mutation(
-    "late-entries-are-not-copied", (MirrorCopier, "copy_generation", _copy_no_ended_generation)
-)
-MUTATIONS.add_mutation(
-    "recovery-starts-no-successor", (recovery, "_start_successor", AsyncMock(return_value=None))
+    "recovery-starts-no-successor", (recovery, "start_successor", AsyncMock(return_value=None))
 )
 MUTATIONS.add_mutation(
     "successor-names-no-checkpoint",
     (gate_recovery, "_select_last_witnessed", lambda *_: TreeHead(0, EMPTY_ROOT.hex())),
+    (decision, "_select_declared_end", lambda *_: (0, TreeHead(0, EMPTY_ROOT.hex()))),
 )
 MUTATIONS.add_mutation(
     "lifetime-cap-is-ignored", (site_ledger.SiteLedger, "compute_remaining_lifetime_rho", lambda _: None)

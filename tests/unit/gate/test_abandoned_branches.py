@@ -17,8 +17,7 @@ from egressgate.ledger.commands import Pause, SetBudget
 from egressgate.ledger.entries import format_release_key
 from egressgate.ledger.roster import Replica
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.owner.client import Owner
-from egressgate.owner.recovery import build_next_roster
+from egressgate.owner.recovery import build_next_roster, command, recover_log
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.witness_signing import WitnessClient
@@ -178,8 +177,11 @@ async def back_up_abandoned_tail(site: SimulatedSite, session: LogSession, tail:
 @pytest.mark.parametrize("later_entries", ["releases", "roster", "successor", "roster-without-witnesses"])
 @pytest.mark.parametrize("tail", ["releases", "auditor-key", "replica-keys"])
 def test_refill_replaces_the_abandoned_tail_of_a_backup(
-    tmp_path: Path, tail: str, later_entries: str
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, tail: str, later_entries: str
 ) -> None:
+    # That step adds entries: it stops a paused successor, and archives the backup's last roster.
+    monkeypatch.setattr(command, "restore_stop_before_refill", mock.AsyncMock(return_value=False))
+
     async def run_scenario(site: SimulatedSite) -> None:
         backups = await back_up_abandoned_tail(site, session := open_session(site, tmp_path), tail)
         original = await site.release_window(5)
@@ -231,12 +233,7 @@ def test_owner_recovers_with_an_abandoned_roster_and_keeps_its_pause(tmp_path: P
             session.archive.extend_chain(
                 (expected_chain.notes[0], abandoned_roster.sign_note(site.keys.owner_key)), witnessed_count=1
             )
-        recovery = await Owner.recover_gate(
-            mock.Mock(
-                _fetch_lost_chains=mock.AsyncMock(return_value=()),
-                run_operation=lambda run: run(session),
-            )
-        )
+        recovery = await recover_log(session)
         assert (recovery.successor, recovery.abandoned_roster_count) == (None, holder == "archive")
         assert session.archive.read_chain() == expected_chain and (await site.fetch_ledger()).is_paused
 

@@ -13,16 +13,14 @@ async def test_recovery_repeats_if_the_gate_loses_the_successor_before_the_repor
     assert list_statuses(await site.release_window()) == ["logged"] * 2
     restore_hosts(site.gates)
     start_hosts(site.shards)
-    start_successor, origins = recovery._start_successor, []
+    start_successor, pending_restores = recovery.start_successor, [site.gates]
 
-    async def start_and_restore(*arguments) -> recovery.Successor:
-        successor = await start_successor(*arguments)
-        if not origins:
-            restore_hosts(site.gates)
-        origins.append(successor.origin)
-        return successor
+    async def start_and_restore(*arguments) -> None:
+        await start_successor(*arguments)
+        if pending_restores:
+            restore_hosts(pending_restores.pop())
 
-    with mock.patch.object(recovery, "_start_successor", start_and_restore):
+    with mock.patch.object(recovery, "start_successor", start_and_restore):
         result = await recovery.recover_log(session)
     ledger = await site.fetch_ledger()
     assert result.successor.origin == ledger.chain.roster.origin

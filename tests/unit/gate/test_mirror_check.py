@@ -12,9 +12,11 @@ from msgspec.structs import replace
 
 from egressgate.api import gate, shard
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.api.recovery_facts import READ_RECOVERY_FACTS, FactsQuery
+from egressgate.api.recovery_heads import list_vetoing_heads, truncate_root
 from egressgate.api.stop import STOP
 from egressgate.errors import UnavailableError
-from egressgate.ledger.commands import Pause
+from egressgate.ledger.commands import BranchCharge, Pause
 from egressgate.ledger.roster import Replica
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.outbound import Outbound
@@ -77,7 +79,11 @@ async def start_shard_until_halted(site: SimulatedSite) -> None:
 
 async def recover_with_successor(site: SimulatedSite) -> gate.RecoveryReply:
     reply = await site.refill_log()
-    bootstrap = sign_successor(site, reply.last_witnessed, roster_notes=reply.roster_notes)
+    facts = await site.call_gate("owner", READ_RECOVERY_FACTS, FactsQuery())
+    vetoes = list_vetoing_heads(facts.ledger, (head for source in facts.statements for head in source.heads))
+    heads = dict.fromkeys((veto.generation, truncate_root(veto.head)) for veto in vetoes)
+    charges = [BranchCharge(generation=generation, head=head, rho=0) for generation, head in heads]
+    bootstrap = sign_successor(site, reply.last_witnessed, (), reply.roster_notes, charges)
     await site.call_gate("owner", gate.START_SUCCESSOR, bootstrap)
     return reply
 
@@ -181,11 +187,11 @@ async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_
     await fork_log(site, diverged_count)
     await start_shard_until_halted(site)
     reply = await recover_with_successor(site)
-    assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * mirrored_count
+    assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * max(
+        mirrored_count, diverged_count
+    )
     await asyncio.sleep(5)
-    repeated = await site.release_window()
-    assert list_statuses(repeated) == ["delivered"] * 2
-    assert {each.payload for each in repeated} <= expected_payloads
+    assert list_statuses(await site.release_window()) == ["refused"] * 2
 
     # An emptied shard cannot show the mirror's history to a new leader.
     for host in site.shards:
@@ -310,21 +316,6 @@ async def test_new_leader_rebuilds_a_damaged_table_while_it_loads_the_proof_of_a
     await wait_until(lambda: get_halt_reason(site))
     assert all(host.is_running for host in site.gates)
     assert sum(host.program.collect_metrics()["raft_rebuilds_total"] for host in site.gates) > 0
-
-
-@simulate_site()
-async def test_successor_starts_after_the_witnessed_entries_of_the_backup_left(site: SimulatedSite) -> None:
-    for host in site.shards:
-        host.kill_process()
-    held = await site.release_window(1)
-    backups = take_backups(site.gates)
-    await site.release_window()
-    await site.restore_gates(backups)
-    for host in site.shards:
-        host.start_process()
-    await recover_with_successor(site)
-    retried = await site.release_window(1)
-    assert [(each.status, each.payload) for each in retried] == [("delivered", each.payload) for each in held]
 
 
 @simulate_site()

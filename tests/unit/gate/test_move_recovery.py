@@ -8,7 +8,6 @@ import pytest
 from egressgate.api import gate
 from egressgate.errors import UnavailableError
 from egressgate.owner.session import LogSession
-from egressgate.signedlog.mirror_copy import MirrorCopier
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.witness_signing import WitnessClient
 from egressgate.witness import rules
@@ -61,20 +60,14 @@ async def restore_during_move(site: SimulatedSite, session: LogSession, *, uses_
 
 
 @simulate_owner
-async def test_failed_read_of_the_former_shard_skips_no_generation(site, session) -> None:
-    expected_payloads = await start_second_generation(site, session)
+async def test_former_shard_vetoes_and_refills_nothing(site, session) -> None:
+    await start_second_generation(site, session)
     await restore_during_move(site, session, uses_backup=False)
-    copy_generation, errors = MirrorCopier.copy_generation, [UnavailableError("shard outage")]
-
-    async def copy_after_error(copier, chain, generation, mirror, *arguments):
-        if errors and mirror.shard == "shard-0":
-            raise errors.pop()
-        return await copy_generation(copier, chain, generation, mirror, *arguments)
-
-    with mock.patch.object(MirrorCopier, "copy_generation", copy_after_error):
-        await recover_site(site, session)
-    assert not errors
-    assert await release_payloads(site, 1) == expected_payloads
+    sent_payloads = record_sent_payloads(site)
+    recovery = await recover_site(site, session)
+    assert (recovery.refilled_count, recovery.successor.origin[-2:]) == (0, "/2")
+    assert list_statuses(await site.release_window(1)) == ["refused"] * 2
+    assert not sent_payloads
 
 
 @simulate_owner
@@ -88,15 +81,13 @@ async def test_removed_former_shard_blocks_a_successor_until_it_is_skipped(site,
 
 
 @simulate_owner
-async def test_skipped_former_shard_loses_nothing_after_a_successor_delivered_the_move(site, session) -> None:
+async def test_removed_former_shard_is_not_needed_after_a_successor_delivered_the_move(site, session) -> None:
     expected_payloads = await start_second_generation(site, session)
     await move_to_new_shard(site, session)
     await asyncio.sleep(10)
     kill_hosts(site.shards)
     restore_hosts(site.gates)
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(recover_site(site, session), 60)
-    assert (await recover_site(site, session, skips_former_shard=True)).successor is None
+    assert (await recover_site(site, session)).successor is None
     assert await release_payloads(site, 1) == expected_payloads
 
 
@@ -128,11 +119,13 @@ async def lose_move_from_removed_shard(
 
 
 @simulate_owner
-async def test_logged_release_leaves_if_the_witnesses_extended_it(site, session) -> None:
+async def test_logged_release_is_withheld_and_named_after_a_full_forfeit(site, session) -> None:
     kill_hosts(site.shards)
-    outcomes = await site.release_window()
-    assert not (await lose_move_from_removed_shard(site, session, take_backups(site.gates))).withheld_releases
-    assert await release_payloads(site, 0) == [outcome.payload for outcome in outcomes]
+    await site.release_window()
+    sent_payloads = record_sent_payloads(site)
+    reply = await lose_move_from_removed_shard(site, session, take_backups(site.gates))
+    assert [release.query for release in reply.withheld_releases] == list(site.schedule.charges)
+    assert not sent_payloads
 
 
 async def deliver_second_branch(site: SimulatedSite) -> tuple[list, list[bytes]]:
@@ -172,17 +165,15 @@ async def test_logged_release_is_withheld_if_an_emptied_shard_had_another_branch
 
 
 @simulate_owner
-async def test_receipted_branch_of_the_former_shard_replaces_that_of_the_gate(site, session) -> None:
-    backups, expected_payloads = await deliver_second_branch(site)
+async def test_branch_that_conflicts_with_a_former_shard_never_leaves(site, session) -> None:
+    backups, _ = await deliver_second_branch(site)
     await restore_during_move(site, session, uses_backup=False)
     sent_payloads = record_sent_payloads(site)
     restore_hosts(site.gates, backups)
     assert (await recover_site(site, session)).successor is not None
     await asyncio.sleep(30)
-    assert sent_payloads == set(expected_payloads)
-    assert await release_payloads(site, 0) == expected_payloads
-    head = await site.call_gate("auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
-    assert list(head.forked_checkpoints) == [0]
+    assert not sent_payloads
+    assert list_statuses(await site.release_window(0)) == ["refused"] * 2
 
 
 @simulate_owner
@@ -201,7 +192,7 @@ async def test_successor_starts_if_both_branches_have_receipts(site, session) ->
 
 
 @pytest.mark.parametrize("has_successor_backup", [False, True])
-def test_backlog_is_delivered_again_after_a_restore_of_the_gate_and_the_shard(
+def test_backlog_is_delivered_again_unless_the_gate_and_the_shard_lose_the_successor(
     tmp_path, has_successor_backup: bool
 ) -> None:
     @simulate_owner
@@ -218,10 +209,13 @@ def test_backlog_is_delivered_again_after_a_restore_of_the_gate_and_the_shard(
         restore_hosts(site.gates, take_backups(site.gates) if has_successor_backup else gate_backups)
         restore_hosts(site.shards, shard_backups)
         sent_payloads = record_sent_payloads(site)
-        assert not (await recover_site(site, session)).withheld_releases
+        recovery = await recover_site(site, session)
         await asyncio.sleep(30)
-        assert sent_payloads == set(expected_payloads)
-        assert await release_payloads(site, 1) == expected_payloads
+        if has_successor_backup:
+            assert (recovery.withheld_releases, sent_payloads) == ((), set(expected_payloads))
+            assert await release_payloads(site, 1) == expected_payloads
+        else:  # The lost successor costs the full forfeit.
+            assert (len(recovery.withheld_releases), sent_payloads) == (2, set())
 
     run_scenario(tmp_path)
 

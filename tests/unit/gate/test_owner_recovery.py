@@ -12,17 +12,15 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
-from egressgate.api.successor import GET_PREDECESSOR
+from egressgate.api.recovery_facts import READ_RECOVERY_FACTS, FactsQuery
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.budget_steps import LimitChange
-from egressgate.owner.client import Owner
 from egressgate.owner.limits import submit_limits
-from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
+from egressgate.owner.recovery import Recovery, RecoverySettings, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import (
     SignatureNeededError,
@@ -114,8 +112,12 @@ async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
     await change_roster(site, session, enrolment=start_new_shard(site)[1])
 
 
+async def fetch_withdrawals(session: LogSession) -> set[Withdraw]:
+    return set((await session.call_endpoint(READ_RECOVERY_FACTS, FactsQuery())).withdrawals)
+
+
 async def recover_site(site: SimulatedSite, session: LogSession, **options: bool) -> Recovery:
-    return await recover_log(session, **options)
+    return await recover_log(session, RecoverySettings(**options))
 
 
 async def check_lossless_recovery(site: SimulatedSite, session: LogSession, stopped_hosts=()) -> None:
@@ -268,6 +270,7 @@ def test_inherited_spend_follows_the_time_of_both_quorums(tmp_path: Path):
         backups = take_backups(hosts)
         site.world.time_offset_seconds += QUARTER_SECONDS
         await site.release_window(-91)
+        await submit_action(session, await site.fetch_ledger(), Pause())
         restore_hosts(hosts, backups)
         await recover_log(session)
         ledger = await site.fetch_ledger()
@@ -289,7 +292,7 @@ async def test_reads_under_an_archived_roster_are_journalled_with_its_epoch(site
         site.find_leader(), "auditor", gate.READ_JOURNAL, gate.JournalRequest(offset=0)
     )
     urls = {record.url for record in page.records if record.epoch == roster.epoch}
-    assert urls >= {witnesses[0].url + "/v1/report", site.shards[0].url + "/v1/mirror-head"}
+    assert urls >= {witnesses[0].url + "/v1/report", site.shards[0].url + "/v1/known-checkpoints"}
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])
@@ -387,12 +390,7 @@ async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, ses
     backups = take_backups(hosts)
     await submit_action(session, await site.fetch_ledger(), Pause())
     restore_hosts(hosts, backups)
-    client = mock.Mock(
-        config=mock.Mock(clock_file=None),
-        _fetch_lost_chains=mock.AsyncMock(return_value=()),
-        run_operation=lambda operation: operation(session),
-    )
-    assert (await Owner.recover_gate(client)).successor.lost_entry_count == 1
+    assert (await recover_log(session)).successor.lost_entry_count == 1
     assert list_statuses(await site.release_window()) == ["refused"] * 2
 
 
@@ -420,13 +418,8 @@ def test_acknowledged_command_that_only_the_archive_holds_causes_a_successor(
         for action in lost_actions:
             await submit_action(session, await site.fetch_ledger(), action)
         restore_hosts(site.gates + site.witnesses + site.shards, backups)
-        client = mock.Mock(
-            config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=()),
-            run_operation=lambda run: run(session),
-        )
         for is_first in (True, False):
-            assert ((await Owner.recover_gate(client)).successor is not None) == is_first
+            assert ((await recover_log(session)).successor is not None) == is_first
             ledger = await site.fetch_ledger()
             assert (ledger.is_paused, ledger.is_closed) == (True, Close() in lost_actions)
             assert ledger.budget.epsilon == expected_epsilon
@@ -463,6 +456,7 @@ def test_successor_forfeits_only_a_period_that_can_be_open(
         await asyncio.sleep(2)
         backups = backups if is_change_lost else take_backups(hosts)
         await site.release_window(1 - 91 * index)
+        await submit_action(session, await site.fetch_ledger(), Pause())  # Its loss forfeits the period.
         kill_hosts(hosts)
         site.world.time_offset_seconds += elapsed_quarter_count * QUARTER_SECONDS
         restore_hosts(hosts, backups)
@@ -481,11 +475,6 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
-        client = mock.Mock(
-            config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=()),
-            run_operation=lambda run: run(session),
-        )
         await site.release_window(1)
         older_backups, ledger = take_backups(site.gates), await site.fetch_ledger()
         kill_hosts(site.witnesses)
@@ -499,12 +488,14 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
         await asyncio.sleep(5)
         restore_hosts(site.shards, shard_backups)  # Otherwise a refill suffices.
         await site.restore_gates(newer_backups)
-        recovery = await Owner.recover_gate(client)
+        recovery = await recover_log(session)
         is_pause = isinstance(action, Pause)
         assert recovery.is_stopped == is_pause
         assert (await site.fetch_ledger()).is_paused
-        withdrawals = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches[0].withdrawals
-        assert withdrawals == ([] if is_pause else [action])
+        assert await fetch_withdrawals(session) == {
+            Withdraw(last_window=START_DATE),
+            *[action] * (not is_pause),
+        }
 
     run_scenario()
 
@@ -514,11 +505,6 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path:
     async def run_scenario(site: SimulatedSite) -> None:
         session = dataclasses.replace(
             open_session(site, tmp_path), signer=Signer(tmp_path / "keys", tmp_path)
-        )
-        client = mock.Mock(
-            config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=()),
-            run_operation=lambda run: run(session),
         )
         hosts, signatures = site.gates + site.witnesses + site.shards, {}
         backups = take_backups(hosts)
@@ -539,7 +525,7 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(tmp_path:
         restore_signatures()  # Version 0.3.0 removes none.
         restore_hosts(hosts, backups)
         with pytest.raises(SignatureNeededError):  # It has repeated the stop.
-            await Owner.recover_gate(client)
+            await recover_log(session)
         kill_hosts(site.gates)  # Without the archive's copies, a restarted gate does not halt.
         start_hosts(site.gates)
         for path in session.archive.list_lost_command_files(await site.fetch_ledger()):
@@ -624,7 +610,7 @@ async def interrupt_recovery(site: SimulatedSite, session: LogSession, budget: S
     restore_hosts(hosts, backups)
     with (
         mock.patch(
-            "egressgate.owner.recovery.command._report_successor", side_effect=UnavailableError("timeout")
+            "egressgate.owner.recovery.command.report_successor", side_effect=UnavailableError("timeout")
         ),
         pytest.raises(UnavailableError, match=r"^timeout$"),
     ):
@@ -686,8 +672,8 @@ def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Pa
         await site.restore_gates(newer_backups)
         successor = (await recover_log(session)).successor
         ledger = await site.fetch_ledger()
-        assert (ledger.next_budget or ledger.budget).epsilon == (archived_epsilon or "4")
-        assert ledger.is_paused and successor.differing_settings == ("budget",) * (archived_epsilon != "50")
+        assert (ledger.next_budget or ledger.budget).epsilon == ("2" if archived_epsilon == "2" else "4")
+        assert ledger.is_paused and successor.differing_settings == ("budget",)
 
     run_scenario()
 
@@ -740,11 +726,6 @@ def test_successor_keeps_an_unwitnessed_restriction_before_a_lost_raise(
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
-        client = mock.Mock(
-            config=mock.Mock(clock_file=None),
-            _fetch_lost_chains=mock.AsyncMock(return_value=()),
-            run_operation=lambda run: run(session),
-        )
         await site.release_window(1)
         ledger = await site.fetch_ledger()
         kill_hosts(site.shards + site.witnesses)
@@ -768,11 +749,11 @@ def test_successor_keeps_an_unwitnessed_restriction_before_a_lost_raise(
             await submit_action(session, await site.fetch_ledger(), Pause())
         await site.restore_gates(backups)
         start_hosts(site.shards)
-        recovery = await Owner.recover_gate(client)
+        recovery = await recover_log(session)
         assert recovery.successor.differing_settings == ("budget",)
-        (branch,) = (await site.call_gate("owner", GET_PREDECESSOR, Empty())).branches
-        assert branch.ledger.budget.epsilon == ("4" if has_stop else "8")
-        assert branch.withdrawals == ([] if has_stop else [action.limit_range(START_DATE)])
+        assert (await site.fetch_ledger()).budget.epsilon == ("4" if has_stop else "8")
+        withdrawals = await fetch_withdrawals(session) - {Withdraw(last_window=START_DATE)}
+        assert withdrawals == (set() if has_stop else {action.limit_range(START_DATE)})
 
     run_scenario()
 
@@ -929,28 +910,3 @@ def test_successor_downloads_no_entry(tmp_path: Path) -> None:
         assert (await site.fetch_ledger()).is_paused
 
     run_scenario()
-
-
-@simulate_owner
-async def test_gate_refills_predecessor_entries_that_a_shard_replica_returned_late(site, session) -> None:
-    await site.release_window(1)
-    kill_hosts(site.shards[:2])
-    await site.release_window(wait_seconds=3)
-    kill_hosts(site.shards[2:])
-    await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="7", delta="1e-6"))
-    restore_hosts(site.gates)
-    start_hosts(site.shards[:2])
-    if (await recover_site(site, session)).successor is None:
-        pytest.fail("the recovery started no successor")
-    start_hosts(site.shards[2:])
-    await asyncio.sleep(60)
-    origin = site.keys.ledger.chain.enrolment.origin
-
-    def get_predecessor_size() -> int:
-        mirror = site.shards[0].program.replica.store.get_snapshot(origin).find_mirror(origin)
-        return mirror.ledger.size if mirror else 0
-
-    expected_size = get_predecessor_size()
-    restore_hosts(site.shards)
-    await asyncio.sleep(600)
-    assert get_predecessor_size() == expected_size

@@ -26,7 +26,7 @@ from tests.support.witness_links import send_endorsed_chain
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
-def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=()) -> Bootstrap:
+def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=(), branch_charges=()) -> Bootstrap:
     """The last command is the resume that an owner signs after a review."""
     chain = verify_chain(roster_notes or site.keys.ledger.roster_notes)
     generation = chain.roster.generation + 1
@@ -40,7 +40,11 @@ def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=()) -> Boo
     )
     budget, ledger = SetBudget(epsilon="8", delta="1e-6"), site.find_leader().program.log.store.state
     ledger = replace(ledger, budget=budget, plan=site.keys.ledger.plan)
-    actions = list_opening_actions(build_start(ledger), ledger.plan)
+    start = build_start(ledger)
+    start = replace(
+        start, forfeit=replace(start.forfeit, branch_charges=(*start.forfeit.branch_charges, *branch_charges))
+    )
+    actions = list_opening_actions(start, ledger.plan)
     actions += [(action, b"") for action in (*withdrawals, Resume())]
     unsigned = build_opening_commands(log_key.name, [action for action, _ in actions])
     commands = tuple(

@@ -108,9 +108,8 @@ def test_regained_entries_are_not_charged_again(tmp_path, regained_count: int) -
         ledger = await site.fetch_ledger()
         assert ledger.chain.roster.last_witnessed.root == UNKNOWN_ROOT
         restore_hosts(site.shards, shard_backups[regained_count - 1])
-        await recover_log(session)
-        late_charges = (await site.fetch_ledger()).branch_charges[len(ledger.branch_charges) :]
-        assert [each.rho for each in late_charges] == [0]
+        assert (await recover_log(session)).successor is None
+        assert await site.fetch_ledger() == ledger
 
     run_scenario()
 

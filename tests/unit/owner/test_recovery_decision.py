@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatement, SourceStatus, StatedHead
 from egressgate.api.witness import build_listed_head
-from egressgate.errors import InputError
+from egressgate.errors import InputError, RefusedError
 from egressgate.ledger.commands import Pause, Resume, SetBudget
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
@@ -60,16 +60,23 @@ def test_table_of_one_sources_statements(kind: SourceKind) -> None:
         )
         result_counts[type(decision)] += 1
         has_whole_policy = commands is rosters is PREFIX and not lacks_withdrawal and not is_stale
+        is_end_witnessed = is_lost != (kind is SourceKind.WITNESSES)
         if status is SILENT:
             assert decision == WaitDecision(silent_sources=frozenset({kind}))
         elif head is PREFIX and not is_lost and rosters is not FORKED:
             assert decision == ContinueDecision(is_stopped=lacks_stop or lacks_withdrawal)
-        elif status is ANSWERED and head is not FORKED and has_whole_policy:
+        elif status is ANSWERED and head is not FORKED and has_whole_policy and is_end_witnessed:
             assert isinstance(decision, BoundedSuccessor)
         else:
             assert isinstance(decision, FullSuccessor) and decision.reasons
             assert decision.forfeit.amount is None
-    assert result_counts == {WaitDecision: 432, ContinueDecision: 96, BoundedSuccessor: 6, FullSuccessor: 762}
+    bounded_count = 2 if kind is SourceKind.WITNESSES else 4
+    assert result_counts == {
+        WaitDecision: 432,
+        ContinueDecision: 96,
+        BoundedSuccessor: bounded_count,
+        FullSuccessor: 768 - bounded_count,
+    }
 
 
 @pytest.mark.parametrize("is_lost", BOOLEANS)
@@ -210,9 +217,9 @@ def test_proven_prefix_must_precede_every_lost_head() -> None:
         decide_recovery(build_lost_facts(log, ledger=shorter))
 
 
-def test_emptied_log_needs_a_stated_budget() -> None:
+def test_emptied_log_needs_a_signed_budget() -> None:
     facts = build_lost_facts(SiteLogBuilder(), proven_ledger=None)
-    with pytest.raises(InputError, match="must state the highest"):
+    with pytest.raises(RefusedError, match="no source has a budget"):
         decide_recovery(facts)
     decision = decide_recovery(
         dataclasses.replace(facts, later_actions=(SetBudget(epsilon="8", delta="1e-6"),))

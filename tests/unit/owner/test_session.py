@@ -4,16 +4,15 @@ import asyncio
 
 import pytest
 
-from egressgate.api.successor import BranchState, Predecessor
-from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, RefusedError
 from egressgate.ledger.commands import Pause, SetBudget, Withdraw
-from egressgate.owner.recovery.successor import draft_successor
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.owner.stop import submit_pause, submit_resume, submit_stop
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_owner_recovery import (
-    kill_hosts,
+    fetch_withdrawals,
     recover_site,
     restore_hosts,
     simulate_owner,
@@ -36,16 +35,15 @@ async def test_sequence_conflict_keeps_the_copy_of_the_logged_command(
 async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
     site: SimulatedSite, session: LogSession
 ) -> None:
-    ledger = await fetch_current_ledger(session)
-    await submit_action(session, ledger, Withdraw(queries=("tasks",)))
-    kill_hosts(site.shards)
-    with pytest.raises(UnavailableError):
-        await submit_action(session.limit_time(10), await fetch_current_ledger(session), Withdraw())
-    predecessor = Predecessor(
-        branches=[BranchState(ledger=ledger, withdrawals=[])], receipted_ledger=ledger, later_actions=[]
-    )
-    actions = draft_successor(session.archive, predecessor, generation=1).actions
-    assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2
+    backups = take_backups(hosts := site.gates + site.shards)
+    await submit_action(session, await fetch_current_ledger(session), Withdraw(queries=("tasks",)))
+    restore_hosts(hosts, backups)
+    site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+    successor = (await recover_site(site, session)).successor
+    assert (await fetch_withdrawals(session)) == {
+        Withdraw(last_window=START_DATE, queries=("tasks",)),
+        Withdraw(last_window=successor.closed_through),
+    }
 
 
 @simulate_owner

@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import itertools
 import json
 from pathlib import Path
 
@@ -11,17 +10,17 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.log import Bootstrap, Empty
-from egressgate.api.successor import GET_PREDECESSOR
+from egressgate.api.log import Bootstrap
+from egressgate.api.recovery_facts import READ_RECOVERY_FACTS
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
-from egressgate.ledger.commands import Action, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.commands import Action, SetBudget, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.recovery.command import _build_successor_roster, recover_log
-from egressgate.owner.recovery.policy_sources import SourcePolicy, combine_policies
+from egressgate.owner.recovery import recover_log
+from egressgate.owner.recovery.refill import build_successor_roster
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import (
     SignatureNeededError,
@@ -37,6 +36,7 @@ from tests.unit.gate.site import SimulatedSite, simulate_site
 from tests.unit.gate.test_mirror_check import skip_mirror_check, take_backups
 from tests.unit.gate.test_owner_recovery import (
     QUARTER_SECONDS,
+    fetch_withdrawals,
     kill_hosts,
     open_session,
     restore_hosts,
@@ -59,7 +59,7 @@ async def lose_release(site: SimulatedSite) -> None:
 async def sign_actions(session: LogSession, actions: list[tuple[Action, bytes]]) -> Bootstrap:
     reply = await session.call_endpoint(gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
     chain = session.archive.read_chain()
-    roster = _build_successor_roster(chain, reply.recovery.last_witnessed)
+    roster = build_successor_roster(chain, reply.recovery.last_witnessed)
     return sign_bootstrap(session.signer, session.archive, chain.notes, roster, actions)
 
 
@@ -82,31 +82,6 @@ def write_deferred_budget(session: LogSession, origin: str, bootstrap_command_co
     return path
 
 
-def test_order_of_the_sources_has_no_effect() -> None:
-    withdrawals = [Withdraw(last_window=START_DATE, queries=(name,)) for name in ("tasks", "update")]
-    policies = [
-        SourcePolicy(position=(0, 3), budget=BUDGET, lifetime_cap=SetLifetimeCap(epsilon="9", delta="1e-5")),
-        SourcePolicy(position=(0, 3), budget=WEEKLY_BUDGET, withdrawals=frozenset(withdrawals[:1])),
-        SourcePolicy(
-            position=(1, 2), lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"), is_closed=True
-        ),
-        SourcePolicy(
-            position=(0, 9),
-            budget=SetBudget(epsilon="1.0", delta="1e-7", lookback_days=3, runs_per_period=1000),
-            withdrawals=frozenset(withdrawals[1:]),
-        ),
-    ]
-    assert {combine_policies(each) for each in itertools.permutations(policies)} == {
-        SourcePolicy(
-            position=(1, 2),
-            budget=SetBudget(epsilon="1", delta="1e-7", lookback_days=3),
-            lifetime_cap=SetLifetimeCap(epsilon="9", delta="1e-6"),
-            withdrawals=frozenset(withdrawals),
-            is_closed=True,
-        )
-    }
-
-
 @simulate_owner
 async def test_one_batch_of_detached_signatures_stays_valid_for_a_quarter(site, session) -> None:
     await submit_action(
@@ -122,8 +97,8 @@ async def test_one_batch_of_detached_signatures_stays_valid_for_a_quarter(site, 
     site.world.time_offset_seconds += QUARTER_SECONDS
     successor, ledger = (await recover_log(session)).successor, await site.fetch_ledger()
     assert successor.closed_through == convert_to_date(int(site.world.get_time_seconds()))
-    assert f"{successor.forfeited_until:%F}" == "2027-07-01"
-    assert ledger.earlier_rho == 2 * ledger.period.rho_cap
+    assert successor.forfeited_until is None and str(convert_to_date(ledger.period.end)) == "2027-07-01"
+    assert 0 < ledger.period.rho_spent == successor.forfeited_rho < ledger.earlier_rho
 
 
 @simulate_owner
@@ -136,9 +111,9 @@ async def test_each_timed_out_command_at_one_sequence_number_counts(site, sessio
             await submit_action(session.limit_time(1), ledger, action)
     restore_hosts(hosts)
     await recover_log(session)
-    (branch,) = (await session.call_endpoint(GET_PREDECESSOR, Empty())).branches
-    assert (branch.ledger.budget.epsilon, branch.withdrawals) == ("6", [withdrawal])
-    assert branch.ledger.earlier_rho == compute_rho_cap("50", "1e-6")
+    ledger = await site.fetch_ledger()
+    assert (ledger.budget.epsilon, await fetch_withdrawals(session)) == ("6", {withdrawal})
+    assert ledger.earlier_rho == compute_rho_cap("50", "1e-6")
 
 
 @simulate_owner
@@ -197,7 +172,9 @@ async def test_refused_run_of_0_4_0_defers_no_budget_to_a_later_successor(site, 
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
-def test_conflicting_mirror_is_a_source(tmp_path: Path, changes_leader: bool) -> None:
+def test_conflicting_mirror_vetoes_and_its_withdrawal_is_covered(
+    tmp_path: Path, changes_leader: bool
+) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, lost_session = open_session(site, tmp_path / "kept"), open_session(site, tmp_path / "lost")
@@ -215,15 +192,15 @@ def test_conflicting_mirror_is_a_source(tmp_path: Path, changes_leader: bool) ->
         call_gate, pending_transfers = session.client.call, [True] * changes_leader
 
         async def transfer_before_read(endpoint, *arguments):
-            if endpoint is GET_PREDECESSOR and pending_transfers and pending_transfers.pop():
+            if endpoint is READ_RECOVERY_FACTS and pending_transfers and pending_transfers.pop():
                 await site.find_leader().program.log.transfer_leadership()
                 await asyncio.sleep(5)
             return await call_gate(endpoint, *arguments)
 
         session.client.call = transfer_before_read
-        await recover_log(session)
-        branch = (await session.call_endpoint(GET_PREDECESSOR, Empty())).branches[0]
-        assert branch.ledger.budget == replace(BUDGET, epsilon="2", lookback_days=3)
-        assert branch.withdrawals == [withdrawal]
+        assert "fork" in (await recover_log(session)).successor.full_forfeit_reasons
+        ledger = await site.fetch_ledger()
+        assert ledger.is_paused and ledger.budget == replace(BUDGET, lookback_days=3)
+        assert await fetch_withdrawals(session) == {withdrawal}
 
     run_scenario()

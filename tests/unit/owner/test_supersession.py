@@ -13,7 +13,7 @@ from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.ledger.roster import Replica, Roster, Supersession, TreeHead
-from egressgate.owner.recovery.command import _build_successor_roster, build_next_roster
+from egressgate.owner.recovery import build_next_roster, refill
 from egressgate.owner.signer import (
     SignatureNeededError,
     Signer,
@@ -133,7 +133,7 @@ def test_successor_replaces_each_key_that_both_branches_rotated(tmp_path: Path) 
         )
         chains.append(verify_chain((*first_chain.notes, link.sign_note(site.owner_key))))
     (chain, branch), signer = chains, Signer(tmp_path, tmp_path)
-    roster = _build_successor_roster(chain, TreeHead(site.tree.size, site.tree.compute_root().hex()))
+    roster = refill.build_successor_roster(chain, TreeHead(site.tree.size, site.tree.compute_root().hex()))
     former_keys = [*list_keys(roster), *list_keys(branch.roster)]
     roster = supersede_branches(signer, chain, roster, [branch.notes], bind_key_files(tmp_path))
     new_keys = set(list_keys(roster)).difference(former_keys)

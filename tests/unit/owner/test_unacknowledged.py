@@ -77,7 +77,7 @@ def test_successors_take_the_stricter_value_of_each_budget_field(
 
 
 @pytest.mark.parametrize("is_acknowledged", [False, True])
-def test_successors_have_the_plan_that_was_signed_last(tmp_path: Path, is_acknowledged: bool) -> None:
+def test_successors_have_the_plan_that_was_acknowledged_last(tmp_path: Path, is_acknowledged: bool) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, ledger = open_session(site, tmp_path), await site.fetch_ledger()
@@ -86,10 +86,11 @@ def test_successors_have_the_plan_that_was_signed_last(tmp_path: Path, is_acknow
             await submit_action(session, ledger, *approval)
         else:
             await archive_unsent_actions(site, session, [approval])
+        expected_plan = approval[1] if is_acknowledged else ledger.plan
         for _ in range(2):
             await start_successor(site, session)
             ledger = await site.fetch_ledger()
-            assert (ledger.plan, ledger.is_paused) == (approval[1], True)
+            assert (ledger.plan, ledger.is_paused) == (expected_plan, True)
 
     run_scenario()
 

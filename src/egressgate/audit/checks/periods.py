@@ -5,13 +5,14 @@ import itertools
 
 import msgspec
 
-from egressgate.api.witness import is_listed_head
+from egressgate.api.witness import build_listed_head, is_listed_head
 from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.ledger.commands import Forfeit, SetBudget
+from egressgate.ledger.commands import BranchCharge, Forfeit, SetBudget
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import UNKNOWN_ROOT, Roster, TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
 from egressgate.privacy.plan import decode_plan
 
@@ -212,10 +213,17 @@ def find_final_heads(history: LogHistory[Copy]) -> dict[int, TreeHead]:
 
 def list_lost_generations(history: SiteHistory) -> list[int]:
     """Return each ended generation whose copy is shorter than its final checkpoint, or has diverged."""
+    forked_generations = {
+        generation - 1
+        for generation, log in history.copies.items()
+        if log.state.forfeit and log.state.forfeit.lost_branch_count > 1
+    }
     return [
         generation
         for generation, head in find_final_heads(history).items()
-        if history.get_size(generation) < head.size or not _has_final_head(history, generation, head)
+        if history.get_size(generation) < head.size
+        or generation in forked_generations
+        or not _has_final_head(history, generation, head)
     ]
 
 
@@ -237,7 +245,8 @@ def assess_recoveries(history: LogHistory[Copy], first_unstated_generation: int 
             lost += " or omitted from this bundle, which only an audit can tell apart"
         detail = f"the owner ended generation {generation} of the {history.name} log at size {head.size}"
         assessment.warnings.append(Finding("successor-log", detail + lost))
-        if size > head.size or (size == head.size and not _has_final_head(history, generation, head)):
+        has_ended = size == head.size or (size > head.size and _is_forfeited_copy(history, generation))
+        if size >= head.size and not (has_ended and _has_final_head(history, generation, head)):
             detail = f"generation {generation} did not end at its witnessed checkpoint of size {size}"
             assessment.violations.append(Finding("last-witnessed", detail))
     for generation, log in history.copies.items():
@@ -332,6 +341,14 @@ def _list_overrides(log: LogCopy[State]) -> list[tuple[int, Roster, TreeHead]]:
         for epoch, index in sorted(first_indexes.items())
         if index > 0 and (head := rosters[epoch].last_witnessed) is not None
     ]
+
+
+def _is_forfeited_copy(history: LogHistory[Copy], generation: int) -> bool:
+    """Return whether a later successor has paid for all of the copy, which passes its declared end."""
+    ledger, copy = history.newest_copy.state if history.newest_copy else None, history.copies[generation]
+    head = build_listed_head(copy.size, copy.compute_root(copy.size))
+    charge = BranchCharge(generation=generation, head=head, rho=0)
+    return isinstance(ledger, SiteLedger) and charge in ledger.branch_charges
 
 
 def _has_final_head(history: LogHistory[Copy], generation: int, head: TreeHead) -> bool:

@@ -4,20 +4,22 @@ import contextlib
 import statistics
 from collections.abc import Sequence
 
-from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation, PrefixPosition
+from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation, PrefixPosition, SourceKind
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.errors import ConflictError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery.preview import Preview, replay_shard_entries
 from egressgate.gate.recovery.proven_prefix import replay_proven_prefix
 from egressgate.gate.recovery.refill import accept_archive, verify_lost_chains
-from egressgate.gate.recovery.sources import read_shards, read_witnesses
+from egressgate.gate.recovery.sources import Source, halt_for_sources, read_witnesses, state_shards
 from egressgate.gate.unconfirmed_end import commit_end_status, has_unconfirmed_end
+from egressgate.gate.vetoes import list_halting_heads
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
 from egressgate.ledger.commands import Action
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.refill import ShardOptions
 from egressgate.signedlog.rollback_check import Report
 from egressgate.tlog.keys import parse_verifier_key
 
@@ -29,13 +31,23 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
     if log.halt_reason is not None and not (refiller.has_refilled() or query.previews_refill):
         raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
     first_ledger, lost_chains = log.store.state, verify_lost_chains(archived, query.lost_chains)
+    earlier_shards = () if query.previews_refill else refiller.get_last_refill().shards
     with refiller.limit_witness_calls() if query.skips_lost_witnesses else contextlib.nullcontext():
-        shards = await read_shards(log, archived, lost_chains, may_skip=query.skips_former_shard)
+        shard_heads = await refiller.read_shards(archived, ShardOptions(lost_chains), earlier_shards)
+        shards = state_shards(log, archived, shard_heads, may_skip=query.skips_former_shard)
+        other_heads = [*query.owner_heads, *(head.stated for shard in shards for head in shard.heads)]
         witnesses, reports = await read_witnesses(
-            log, archived, may_skip=query.skips_lost_witnesses, is_read_only=query.previews_refill
+            log,
+            archived,
+            other_heads,
+            may_skip=query.skips_lost_witnesses,
+            is_read_only=query.previews_refill,
         )
     time_seconds = await _find_agreed_time(log, reports)
-    await log.confirm_leadership()
+    await halt_for_sources(log, () if query.previews_refill else (witnesses, *shards))
+    stated_heads = {head.stated for source in (witnesses, *shards) for head in source.heads}
+    if earlier_heads := [head for head in list_halting_heads(log) if head.stated not in stated_heads]:
+        shards.append(Source(SourceKind.FORMER_SHARD, "an earlier reading", earlier_heads))
 
     chain = refiller.select_chain(archived)
     preview = Preview(stored_ledger := log.store.state, list(read_withdrawals(log).values()))
@@ -79,6 +91,7 @@ async def confirm_declared_end(log: GateLog) -> None:
     if has_unconfirmed_end(log):
         generation = log.store.generation
         witnesses, _ = await read_witnesses(log, log.store.state.chain, may_skip=False)
+        await halt_for_sources(log, [witnesses])
         if reason := log.halt_reason or witnesses.failure:
             raise UnavailableError(reason)
         await commit_end_status(log, generation, is_confirmed=True)

@@ -9,7 +9,7 @@ from egressgate.api.recovery_facts import LogRelation
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery.sources import Source
-from egressgate.gate.recovery.witness_heads import SourceHead
+from egressgate.gate.vetoes import SourceHead
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import CommandEntry

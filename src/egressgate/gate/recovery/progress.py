@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 
 from egressgate.api.recovery import RecoveryProgress
-from egressgate.gate.late_entries import UNREAD_SHARD_REASON, awaits_shard_entries
 from egressgate.gate.periods import GateLog
 from egressgate.signedlog.file_index import LeafFiles
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
@@ -38,7 +37,7 @@ class ProgressReader:
         positions = [
             (each.generation, each.leaf_index) for each in pending if each not in self._replicated_leaves
         ]
-        reason = UNREAD_SHARD_REASON if awaits_shard_entries(log) else None
+        reason = None
         if positions:
             failure = next(filter(None, map(log.file_repairer.search_failures.get, positions)), None)
             cause = failure or log.delay_reason or "the gate is copying them"

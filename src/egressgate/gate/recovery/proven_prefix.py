@@ -6,7 +6,7 @@ from egressgate.api.recovery_facts import LogRelation, PrefixPosition
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.gate.leaf_pages import iterate_leaves
 from egressgate.gate.periods import GateLog
-from egressgate.gate.recovery.witness_heads import SourceHead
+from egressgate.gate.vetoes import SourceHead
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.commands import Action
 from egressgate.ledger.entries import CommandEntry

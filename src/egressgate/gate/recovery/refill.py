@@ -1,10 +1,12 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-from collections.abc import Iterable, Mapping
+import contextlib
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply, WithheldRelease
 from egressgate.api.recovery import TreeQuery, TreeVerdict
-from egressgate.api.witness import ROOT_PREFIX_BYTES, CosignedTree
+from egressgate.api.successor import FORK_UPGRADE_ADVICE
 from egressgate.errors import (
     ActionNeededError,
     AuthorizationError,
@@ -12,47 +14,41 @@ from egressgate.errors import (
     NotLeaderError,
     RefusedError,
     UnavailableError,
+    UpgradeNeededError,
     VerificationError,
 )
-from egressgate.gate.branch_spend import has_prefix, log_branch_spend
-from egressgate.gate.deliverable_entries import (
-    commit_proven_sizes,
-    iterate_withheld_releases,
-    list_incomplete_generations,
-)
+from egressgate.gate.deliverable_entries import commit_proven_size, iterate_withheld_releases
 from egressgate.gate.periods import GateLog
-from egressgate.gate.returned_branches import compute_max_rho
-from egressgate.gate.vetoes import compare_head, halt_for_veto
-from egressgate.ledger.abandoned_branches import find_fork_epoch, intersects_every_quorum
+from egressgate.gate.recovery.sources import (
+    LOST_WITNESS_ADVICE,
+    halt_for_sources,
+    read_witnesses,
+    state_shards,
+)
+from egressgate.gate.recovery.witness_heads import commit_paid_trees
+from egressgate.gate.vetoes import SourceHead, compare_head, halt_for_veto
+from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.formats import LogFeature
-from egressgate.ledger.log_state import LogState, format_roster_key
-from egressgate.ledger.roster import UNKNOWN_ROOT, Mirror, TreeHead
+from egressgate.ledger.log_state import LogState
+from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.file_search import SKIPPED_SHARD_SETTING
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, RecoveryOptions, ShardFailure
-from egressgate.signedlog.replaced_branch import REPLACED_BRANCH_SOURCE
+from egressgate.signedlog.refill import SURVEYED_SIZE_SETTING, ShardOptions
 from egressgate.signedlog.rollback_check import (
     ARCHIVE_SOURCE,
     EVIDENCE_SOURCE,
     KEY_DIRECTORY_SOURCE,
-    RECOVERED_NOTE_SETTING,
-    Rollback,
     find_claimed_size,
-    find_forked_mirror,
 )
-from egressgate.signedlog.shard_branches import UnprovenBranchError
+from egressgate.signedlog.shard_heads import ShardHeads, UnprovenBranchError, has_prefix
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
-
-_LOST_WITNESS_ADVICE = (
-    "retry when a witness quorum answers, or pass --skip-lost-witnesses if it is lost permanently"
-)
 
 
 async def prepare_witnessing(log: GateLog, state: LogState) -> None:
@@ -69,27 +65,25 @@ async def prepare_witnessing(log: GateLog, state: LogState) -> None:
 
 
 async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> ChainRecoveryReply:
-    """Copy the missing leaves back from the shards, and report whether the log needs a successor."""
+    """Copy the missing leaves back from the shard, and report whether the log needs a successor."""
     await log.confirm_leadership()
     refiller, archived = log.refiller, accept_archive(log, request.roster_notes)
     refiller.has_lost_witnesses |= request.skips_lost_witnesses
     if request.skips_former_shard:
         refiller.shard_failure_counts.clear()
-    options = RecoveryOptions(request.skips_lost_witnesses, request.owner_keys, request.accepted_branches)
-    with refiller.apply_options(options):
+    with refiller.limit_witness_calls() if request.skips_lost_witnesses else contextlib.nullcontext():
         return await _refill_and_check(log, request, archived)
 
 
 async def _refill_and_check(
     log: GateLog, request: ChainRecoveryRequest, archived: RosterChain
 ) -> ChainRecoveryReply:
+    # 1. The owner's evidence and the witnesses' rosters halt the log, and name its shard.
     refiller = log.refiller
     if request.acknowledged_checkpoint is not None:
         with refuse_invalid_entry():
             checkpoint = parse_checkpoint(parse_note(request.acknowledged_checkpoint).text)
         _add_evidence(log, archived, checkpoint)
-    if RECOVERED_NOTE_SETTING in log.store.settings:  # This recovery may not succeed.
-        await log.commit_setting(RECOVERED_NOTE_SETTING, None)
     _, failure = await refiller.survey_witnesses(archived)
     if failure is None and not request.skips_lost_witnesses:
         refiller.has_lost_witnesses = False
@@ -97,84 +91,87 @@ async def _refill_and_check(
     if are_witnesses_lost and archived.roster.generation > log.store.generation:
         # No witness can show that a successor replaced them.
         await refiller.discard_abandoned_rosters(archived)
+
+    # 2. The present shard refills the log, and the former ones state their heads.
     lost_chains = verify_lost_chains(archived, request.lost_chains)
     try:
-        refill = await refiller.refill_log(archived, lost_chains)
+        refill = await refiller.refill_log(
+            archived, ShardOptions(lost_chains, request.owner_keys, request.accepted_branches)
+        )
     except (AuthorizationError, VerificationError) as error:
         if reply := await _report_needed_link(log, archived, request, 0):
             return reply
         if isinstance(error, AuthorizationError):
             await refiller.transfer_to_key_holder(archived)
         raise
+    for generation, copy in refill.copies.items():
+        if generation <= log.store.generation:
+            await commit_proven_size(log, generation, copy.shared_size)
     if reply := await _report_needed_link(log, archived, request, refill.refilled_count):
         return reply
-    needed_shards = _list_needed_shards(log, refiller.select_chain(archived), refill.shard_failures)
-    if needed_shards and not request.skips_former_shard:
-        if isinstance(cause := refill.shard_failures[needed_shards[0].key].error, UnprovenBranchError):
-            raise ActionNeededError(cause.detail)
-        refiller.shard_failure_counts.update(each.key for each in needed_shards)
-        raise UnavailableError(
-            f"{needed_shards[0].shard}, a shard that the site left, may hold lost entries; retry when it "
-            "answers, or pass --skip-former-shard if the vendor has removed it. A lifetime cap then omits "
-            f"any forked branch that only it holds: {cause}"
-        )
-    if request.skips_former_shard and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
-        epoch = refiller.select_chain(archived).roster.epoch
-        for key in refill.shard_failures:
-            await log.commit_setting(SKIPPED_SHARD_SETTING.format(key), b"%d" % epoch)
-    own_notes = log.store.state.roster_notes
-    if are_witnesses_lost and log.halt_reason is None and find_fork_epoch(own_notes, request.roster_notes):
+    await _check_former_shards(log, archived, refill.shards, may_skip=request.skips_former_shard)
+    if (
+        are_witnesses_lost
+        and log.halt_reason is None
+        and find_fork_epoch(log.store.state.roster_notes, request.roster_notes)
+    ):
         # The check needs an override, for which the owner must first adopt this chain. It then asks again.
         return _build_unchecked_reply(log, refill.refilled_count)
-    reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
+
+    # 3. The log repeats its rollback check. The shard may have shown a longer chain.
+    witnesses, _ = await read_witnesses(log, archived, may_skip=request.skips_lost_witnesses)
+    await halt_for_sources(log, [witnesses])
     await refiller.check_lost_rosters(archived)
     await _check_handover_keys(log, refiller.select_chain(archived))
-    if has_checked_trees := failure is None:
-        await refiller.check_replaced_trees(refiller.select_chain(archived))
-    # The log's own check also needs the witnesses that a lost roster has replaced.
+    # That check also needs the witnesses that a lost roster has replaced.
     is_check_blocked = are_witnesses_lost or (request.skips_lost_witnesses and not log.is_checked)
     if is_check_blocked and not _can_override_follow(log, archived):
         refiller.add_archive(ARCHIVE_SOURCE, archived)
     try:
         rollback = await refiller.recheck_log()
     except UnavailableError as error:
-        if failure is not None and not (request.skips_lost_witnesses or isinstance(error, NotLeaderError)):
-            raise UnavailableError(f"the log is not checked; {_LOST_WITNESS_ADVICE}: {error}") from error
-        if failure is None or not are_witnesses_lost:
+        if witnesses.failure and not (request.skips_lost_witnesses or isinstance(error, NotLeaderError)):
+            raise UnavailableError(f"the log is not checked; {LOST_WITNESS_ADVICE}: {error}") from error
+        if not (witnesses.failure and are_witnesses_lost):
             raise
         await log.confirm_leadership()
         return _build_unchecked_reply(log, refill.refilled_count, lacks_witnesses=True)
-    if rollback is None:
-        # That may have outlasted an outage, after which a witness returns that would halt the next leader.
-        reports, failure = await refiller.survey_witnesses(archived)
-        if not has_checked_trees:
-            await refiller.check_replaced_trees(refiller.select_chain())
-        rollback = await refiller.recheck_log() if log.halt_reason else None
-    if rollback is not None and failure is not None and not request.skips_lost_witnesses:
-        raise UnavailableError(
-            f"a successor must name the last witnessed checkpoint; {_LOST_WITNESS_ADVICE}: {failure}"
-        )
+    if rollback is not None and witnesses.failure and not request.skips_lost_witnesses:
+        raise UnavailableError(f"a successor must name the last witnessed checkpoint; {witnesses.failure}")
     chain = refiller.select_chain(archived if rollback else None)
-    proven_sizes = await commit_proven_sizes(
-        log, chain, refill, rollback, has_skipped_shard=bool(needed_shards)
-    )
-    if rollback is None:
-        await log_branch_spend(log, refiller.conflicting_branches, asks_witnesses=True)
-        await log.commit_setting(RECOVERED_NOTE_SETTING, b"")
-    recovery = RecoveryReply(
+    return _build_reply(
+        log,
         refilled_count=refill.refilled_count,
-        last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
+        last_witnessed=_select_last_witnessed(log, chain) if rollback else None,
         roster_notes=chain.notes,
-        lacks_witnesses=rollback is not None and failure is not None,
+        lacks_witnesses=rollback is not None and bool(witnesses.failure),
         withheld_releases=tuple(
             WithheldRelease(window=entry.window, query=entry.query)
-            for entry in iterate_withheld_releases(log, proven_sizes)
+            for entry in iterate_withheld_releases(log, log.store.generation + (rollback is not None))
         ),
     )
-    witness_times = [report.time_seconds for report in reports if report.time_seconds]
-    return ChainRecoveryReply(
-        recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
-    )
+
+
+async def _check_former_shards(
+    log: GateLog, archived: RosterChain, shards: Sequence[ShardHeads], *, may_skip: bool
+) -> None:
+    """Raise if one that can hold a lost entry was not read, unless the owner skips it."""
+    await halt_for_sources(log, sources := state_shards(log, archived, shards, may_skip=may_skip))
+    failed_shards = [shard for shard in shards if shard.error]
+    if not may_skip and (failure := next(filter(None, (source.failure for source in sources)), None)):
+        if any(isinstance(shard.error, UnprovenBranchError) for shard in failed_shards):
+            raise ActionNeededError(failure)
+        log.refiller.shard_failure_counts.update(shard.mirror.key for shard in failed_shards)
+        raise UnavailableError(failure)
+    if may_skip and log.store.state.supports_feature(LogFeature.PAYLOAD_FILES):
+        epoch = log.refiller.select_chain(archived).roster.epoch
+        for shard in failed_shards:
+            await log.commit_setting(SKIPPED_SHARD_SETTING.format(shard.mirror.key), b"%d" % epoch)
+
+
+def _build_reply(log: GateLog, **fields: Any) -> ChainRecoveryReply:
+    time_seconds = int(log.environment.get_time_seconds())
+    return ChainRecoveryReply(recovery=RecoveryReply(**fields), times_seconds=[time_seconds])
 
 
 def _add_evidence(log: GateLog, archived: RosterChain, checkpoint: Checkpoint) -> None:
@@ -190,41 +187,23 @@ def _add_evidence(log: GateLog, archived: RosterChain, checkpoint: Checkpoint) -
 
 async def compare_tree(log: GateLog, query: TreeQuery) -> TreeVerdict:
     await log.confirm_leadership()
-    generation, head, is_contradicted = query.generation, query.head, False
-    if query.asks_witnesses and generation <= (chain := log.refiller.select_chain()).roster.generation:
-        with log.refiller.apply_options(RecoveryOptions(query.skips_lost_witnesses)):
-            reports = await log.refiller.fetch_tree_reports(chain, generation, requires_quorum=True)
-        tree = CosignedTree(head.size, bytes.fromhex(head.root)[:ROOT_PREFIX_BYTES])
-        keys = [
-            key
-            for key, report in reports.items()
-            if report.trees
-            and report.trees[0].size <= tree.size <= report.trees[-1].size
-            and tree not in report.trees
-        ]
-        is_contradicted = intersects_every_quorum(chain.get_last_roster(generation), keys)
-    with log.refiller.limit_lost_witness_calls():
-        rho = await compute_max_rho(log, generation, head.size) if query.asks_branch_rho else 0
-    return TreeVerdict(
-        is_prefix=generation <= log.store.generation and has_prefix(log, generation, head),
-        is_on_shard_branch=any(
-            each.generation == generation and head in each.heads for each in log.refiller.conflicting_branches
-        ),
-        is_contradicted=is_contradicted,
-        branch_rho=min(rho, MAX_COUNT),
-    )
+    if query.asks_branch_rho:
+        raise UpgradeNeededError(FORK_UPGRADE_ADVICE)
+    checkpoint = Checkpoint("", query.head.size, bytes.fromhex(query.head.root))
+    return TreeVerdict(is_prefix=has_prefix(log.store, query.generation, checkpoint))
 
 
 def _build_unchecked_reply(
     log: GateLog, refilled_count: int, *, lacks_witnesses: bool = False
 ) -> ChainRecoveryReply:
-    recovery = RecoveryReply(
+    notes = log.store.state.roster_notes
+    return _build_reply(
+        log,
         refilled_count=refilled_count,
         last_witnessed=None,
-        roster_notes=log.store.state.roster_notes,
+        roster_notes=notes,
         lacks_witnesses=lacks_witnesses,
     )
-    return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
 
 
 async def _check_handover_keys(log: GateLog, chain: RosterChain) -> None:
@@ -241,7 +220,7 @@ async def _check_handover_keys(log: GateLog, chain: RosterChain) -> None:
 async def _report_needed_link(
     log: GateLog, archived: RosterChain, request: ChainRecoveryRequest, refilled_count: int
 ) -> ChainRecoveryReply | None:
-    """Return a reply if the owner must add a link: its own branch's keys, a generation or a read grant."""
+    """Return a reply if the owner must add a link: its own branch's keys, or a generation."""
     chain = log.refiller.select_chain(archived)
     lacks_keys = bool(
         find_fork_epoch(chain.notes, request.roster_notes)
@@ -252,19 +231,17 @@ async def _report_needed_link(
     lacks_generation = not lacks_keys and any(
         each.roster.generation > chain.roster.generation for each in log.refiller.list_blocking_chains()
     )
-    unreadable_branches = log.refiller.list_unreadable_branches(archived)
-    if not (lacks_keys or lacks_generation or unreadable_branches):
+    if not (lacks_keys or lacks_generation):
         return None
     rollback = await log.refiller.recheck_log() if lacks_generation else None
-    recovery = RecoveryReply(
+    return _build_reply(
+        log,
         refilled_count=refilled_count,
-        last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
+        last_witnessed=_select_last_witnessed(log, chain) if rollback else None,
         roster_notes=chain.notes,
         lacks_keys=lacks_keys,
         lacks_generation=rollback is not None,
-        unreadable_chains=tuple(dict.fromkeys(each.notes for each in unreadable_branches)),
     )
-    return ChainRecoveryReply(recovery=recovery, times_seconds=[int(log.environment.get_time_seconds())])
 
 
 def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
@@ -280,36 +257,6 @@ def _can_override_follow(log: GateLog, archived: RosterChain) -> bool:
         and (log.store.state.budget is not None or each.owner_key == chain.roster.owner_key)
         for each in lost_rosters
     )
-
-
-def _list_needed_shards(
-    log: GateLog, chain: RosterChain, failures: Mapping[str, ShardFailure]
-) -> list[Mirror]:
-    """Return the unread former shards that may hold an entry for which the log has no receipt.
-
-    A shard that refuses the request may hold another branch, whatever receipts it has signed. So may one
-    that only another branch names.
-    """
-    store, mirrors = log.store, chain.list_mirrors()
-
-    def is_delivered_through(epoch: int) -> bool:
-        if epoch >= len(store.state.roster_notes):
-            return False
-        generation = chain.rosters[epoch].generation
-        index = store.find_index(generation, format_roster_key(chain.notes[epoch]))
-        has_receipt = index is not None and index < store.heads[generation].delivered_size
-        return has_receipt and not list_incomplete_generations(log, verify_chain(chain.notes[:epoch]))
-
-    move_epochs = {mirror.key: epoch for epoch, mirror in enumerate(mirrors, 1)}
-    return [
-        mirror
-        for key, (mirror, error) in failures.items()
-        if not (
-            isinstance(error, UnavailableError)
-            and key in move_epochs
-            and is_delivered_through(move_epochs[key])
-        )
-    ]
 
 
 def accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
@@ -336,39 +283,42 @@ async def prepare_successor(log: GateLog, successor: SiteLedger) -> None:
     """Raise unless the log lacks entries, and the last roster of `successor` may end it now."""
     archived, roster = accept_archive(log, successor.roster_notes[:-1]), successor.chain.roster
     reports, failure = await log.refiller.survey_witnesses(archived)
-    await log.refiller.inspect_mirror(archived)
+    if not log.refiller.has_refilled():
+        await log.refiller.inspect_mirror(archived)
     # The heads that the owner has signed are the evidence of the sources that only the owner can read.
     end = roster.last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
     signed_heads = [
         (roster.generation - 1, end),
         *((charge.generation, charge.head) for charge in successor.branch_charges),
     ]
-    halt_for_veto(log, "the owner's evidence", [compare_head(log, *signed) for signed in signed_heads])
-    if (rollback := await log.refiller.recheck_log()) is None:
+    halt_for_veto(
+        log, "the owner's evidence", [SourceHead(compare_head(log, *signed)) for signed in signed_heads]
+    )
+    if await log.refiller.recheck_log() is None:
         raise RefusedError("the log is complete, so it needs no successor")
     chain = log.refiller.select_chain(archived)
     is_extension = successor.roster_notes[: len(chain.notes)] == chain.notes
     is_next = roster.generation == chain.roster.generation + 1
-    if not is_extension or not is_next or end.size < _select_last_witnessed(log, chain, rollback).size:
+    if not is_extension or not is_next or end.size < _select_last_witnessed(log, chain).size:
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
     if failure is None:
         size = max((report.checkpoint.size for report in reports if report.checkpoint), default=0)
         await log.commit_setting(SURVEYED_SIZE_SETTING.format(roster.generation), b"%d" % size)
+        trees, _ = await log.refiller.fetch_trees(chain, chain.roster.generation, waits_for_all=False)
+        await commit_paid_trees(log, chain.roster.generation, trees)
 
 
-def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback) -> TreeHead:
-    """Return the newest generation's largest checkpoint, or the mirror's if the log has diverged from it."""
-    origin = chain.roster.origin
-    if (forked := find_forked_mirror(rollback, log.store)) is not None and forked.origin == origin:
-        return TreeHead(forked.size, forked.root.hex())
+def _select_last_witnessed(log: GateLog, chain: RosterChain) -> TreeHead:
+    """Return the largest head that the halted log knows in the newest generation of `chain`."""
+    origin, reports = chain.roster.origin, log.refiller.list_reports()
     is_current = origin == log.store.state.chain.roster.origin
     own_head = log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())
     holder_keys: dict[TreeHead, set[VerifierKey | None]] = {own_head: set()}
-    for report in (each for each in rollback.reports if each.source != REPLACED_BRANCH_SOURCE):
+    for report in reports:
         if report.checkpoint is not None and report.checkpoint.origin == origin:
             head = TreeHead(report.checkpoint.size, report.checkpoint.root.hex())
             holder_keys.setdefault(head, set()).add(report.witness_key)
     # One witness may hold an abandoned checkpoint of the same size as the quorum's.
     head = max(holder_keys, key=lambda head: (head.size, len(holder_keys[head]), head.root))
-    claimed_size = min(find_claimed_size(rollback.reports, chain.roster.generation), MAX_COUNT)
+    claimed_size = min(find_claimed_size(reports, chain.roster.generation), MAX_COUNT)
     return TreeHead(claimed_size, UNKNOWN_ROOT) if claimed_size > head.size else head

@@ -4,7 +4,6 @@ from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.recovery import (
     BEGIN_RECOVERY,
-    CHARGE_BRANCH,
     COMPARE_TREE,
     FINISH_RECOVERY,
     GET_RECOVERY_PROGRESS,
@@ -13,7 +12,6 @@ from egressgate.api.recovery import (
 )
 from egressgate.api.recovery_facts import READ_RECOVERY_FACTS, SIGN_MODEL_LOG_READ
 from egressgate.api.successor import GET_PREDECESSOR
-from egressgate.gate.branch_spend import charge_audited_branch
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery import facts, refill, successor
 from egressgate.gate.recovery.model_log_reads import sign_model_log_read
@@ -38,7 +36,6 @@ def add_recovery_routes(router: Router, log: GateLog) -> None:
     router.add_endpoint(COMPARE_TREE, lambda message, _: refill.compare_tree(log, message), owner)
     router.add_endpoint(READ_RECOVERY_FACTS, lambda message, _: facts.read_facts(log, message), owner)
     router.add_endpoint(GET_PREDECESSOR, lambda message, _: successor.read_predecessor(log, message), owner)
-    router.add_endpoint(CHARGE_BRANCH, lambda message, _: charge_audited_branch(log, message), owner)
     router.add_endpoint(
         gate.START_SUCCESSOR, lambda message, _: successor.start_successor(log, message), owner
     )

@@ -3,16 +3,19 @@
 from collections.abc import Sequence
 
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.api.successor import BranchState, Predecessor, PredecessorQuery, summarize_branch
-from egressgate.errors import ConflictError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.gate.branch_spend import (
-    WitnessedFork,
-    find_witnessed_fork,
-    list_successor_charges,
+from egressgate.api.recovery_facts import FactsQuery, LogRelation, SourceStatus
+from egressgate.api.recovery_heads import list_vetoing_heads, truncate_root
+from egressgate.api.successor import (
+    FORK_UPGRADE_ADVICE,
+    BranchState,
+    Predecessor,
+    PredecessorQuery,
 )
+from egressgate.errors import ConflictError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.gate.commands import FORMAT_FEATURES
-from egressgate.gate.leaf_pages import iterate_leaves
+from egressgate.gate.deliverable_entries import commit_proven_size
 from egressgate.gate.periods import GateLog
+from egressgate.gate.recovery.facts import read_facts
 from egressgate.gate.recovery.proven_prefix import list_actions
 from egressgate.gate.recovery.refill import prepare_successor
 from egressgate.gate.unconfirmed_end import commit_end_status
@@ -20,67 +23,42 @@ from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.abandoned_branches import can_fence_replicas, map_final_heads
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, Forfeit
+from egressgate.ledger.commands import Action, BranchCharge, Forfeit
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.refill import RecoveryOptions
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 async def read_predecessor(log: GateLog, query: PredecessorQuery) -> Predecessor:
-    """Return what this gate knows of the policy and the spend that a successor must inherit."""
-    await log.confirm_leadership()
-    if log.halt_reason is not None and not log.refiller.has_refilled():
-        raise ConflictError("the leader has changed since the refill; run `egressgate gate recover` again")
-    with log.refiller.apply_options(RecoveryOptions(query.skips_lost_witnesses)):
-        return await _build_predecessor(log)
-
-
-async def _build_predecessor(log: GateLog) -> Predecessor:
-    own_branch = BranchState(ledger=log.store.state, withdrawals=list(read_withdrawals(log).values()))
-    branches = log.refiller.conflicting_branches
-    receipted, later_actions, forks = await _read_receipted_ledger(log)
-    min_time = receipted.time if receipted else 0
-    later_entries = (
-        entry for branch in branches for entry in branch.command_entries if entry.time >= min_time
+    """Answer an owner's command of 0.6.0, whose forfeit then covers one continuation of the log."""
+    facts = await read_facts(
+        log,
+        FactsQuery(
+            roster_notes=log.refiller.archived_notes,
+            skips_former_shard=True,  # The refill has waited for those that the owner did not skip.
+            skips_lost_witnesses=query.skips_lost_witnesses,
+        ),
     )
+    ledger, proven, witnesses = facts.ledger, facts.proven_ledger, facts.statements[0]
+    if log.halt_reason is not None and witnesses.status is SourceStatus.SILENT:
+        raise UnavailableError(witnesses.failure)
+    vetoes = list_vetoing_heads(ledger, (head for source in facts.statements for head in source.heads))
+    if any(veto.relation is LogRelation.FORKED or veto.generation < log.store.generation for veto in vetoes):
+        raise UpgradeNeededError(FORK_UPGRADE_ADVICE)
+    heads = [(veto.generation, truncate_root(veto.head)) for veto in vetoes]
+    heads.append((log.store.generation, log.get_last_witnessed()))
+    charges = [BranchCharge(generation=generation, head=head, rho=0) for generation, head in heads]
     return Predecessor(
-        branches=[own_branch, *(summarize_branch(each.state, each.command_entries) for each in branches)],
-        receipted_ledger=receipted,
-        blocking_chains=tuple(chain.notes for chain in log.refiller.list_blocking_chains()),
-        later_actions=later_actions + list_actions(later_entries),
-        branch_charges=await list_successor_charges(log, receipted, forks[-1]),
-        lost_branch_count=1 + sum(fork.lost_branch_count - 1 for fork in forks if fork),
+        branches=[BranchState(ledger=ledger, withdrawals=facts.withdrawals)],
+        receipted_ledger=proven,
+        later_actions=facts.later_actions,
+        branch_charges=charges,
+        blocking_chains=facts.blocking_chains,
     )
-
-
-async def _read_receipted_ledger(
-    log: GateLog,
-) -> tuple[SiteLedger | None, list[Action], list[WitnessedFork | None]]:
-    """Return `Predecessor.receipted_ledger`, the actions logged after it, and the forks, newest first."""
-    heads, newest, chain = list(log.store.heads), log.store.state, log.refiller.select_chain()
-    later_actions: list[Action] = []
-    forks: list[WitnessedFork | None] = []
-    for generation, head in reversed(list(enumerate(heads))):
-        ledger, fork = SiteLedger(), await find_witnessed_fork(log, chain, generation)
-        forks.append(fork)
-        if fork is None and (generation, head.delivered_size) == (len(heads) - 1, newest.size):
-            ledger = newest
-        async for leaves in iterate_leaves(log, generation, ledger.size, head.delivered_size):
-            shared_count = max(0, fork.shared_size - ledger.size) if fork else len(leaves)
-            ledger.apply_leaves(leaves[:shared_count])
-            for leaf in leaves[shared_count:]:
-                if ledger.period is None:  # No branch has a release before its first period.
-                    ledger.apply_leaf(leaf)
-        async for leaves in iterate_leaves(log, generation, ledger.size if ledger.period else 0, head.size):
-            later_actions += list_actions(SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
-        if ledger.period is not None:
-            return ledger, later_actions, forks
-    return None, later_actions, forks
 
 
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
@@ -105,6 +83,8 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             await prepare_successor(log, draft.state)
         generation = draft.state.chain.roster.generation
         await commit_end_status(log, generation, is_confirmed=forfeit.amount is None)
+        if forfeit.amount is not None:
+            await commit_proven_size(log, log.store.generation, log.store.head.witnessed_size)
         _verify_inheritance(log, draft.state, forfeit, list_actions(entries))
         await log.start_generation(draft)
     # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.

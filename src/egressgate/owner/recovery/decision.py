@@ -3,14 +3,15 @@
 import collections
 import enum
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatus, StatedHead
-from egressgate.api.witness import build_listed_head, is_listed_head
-from egressgate.errors import InputError
-from egressgate.ledger.abandoned_branches import map_final_heads
+from egressgate.api.recovery_heads import list_vetoing_heads, truncate_root
+from egressgate.api.witness import is_listed_head
+from egressgate.errors import InputError, RefusedError
+from egressgate.ledger.abandoned_branches import can_fence_replicas
 from egressgate.ledger.commands import BranchCharge, Forfeit, SetBudget, StartSuccessor, Withdraw
 from egressgate.ledger.forfeit import (
     build_charged_period,
@@ -19,7 +20,7 @@ from egressgate.ledger.forfeit import (
     continues_receipted_period,
 )
 from egressgate.ledger.log_state import compute_payload_digest
-from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.period import compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.recovery.cost import build_bounded_forfeit
@@ -38,6 +39,12 @@ class FullForfeitReason(enum.Enum):
 
     SKIPPED_SOURCE = "skipped-source"  # This includes a witness quorum that has not answered.
     FORK = "fork"
+    RESTORED_WITNESSES = (
+        "restored-witnesses"  # Another source has more than they state, so they bound nothing.
+    )
+    STANDARD_QUORUM = (
+        "standard-quorum"  # Standard witnesses alone could go on cosigning the ended generation.
+    )
     BEYOND_DECLARED_END = "beyond-declared-end"
     LOST_COMMAND = "lost-command"
     LOST_ROSTER = "lost-roster"
@@ -49,8 +56,9 @@ class FullForfeitReason(enum.Enum):
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class WaitDecision:
+    reason: str = field(default="", compare=False)
     silent_sources: frozenset[SourceKind] = frozenset()
-    retry_time_seconds: int | None = None  # If set, the quorums can disagree on the date until then.
+    retry_time_seconds: int | None = None  # If set, the quorums can disagree on the open period until then.
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -64,6 +72,7 @@ class SuccessorDecision:
 
     ended_generation: int
     declared_end: TreeHead  # The `last_witnessed` of the successor's roster.
+    time_seconds: int  # No lost entry is later, if the facts had a time.
     forfeit: Forfeit
     forfeited_rho: int  # What the open period is charged beyond its known spend.
     earlier_rho: int  # What a lifetime cap counts as spent.
@@ -90,29 +99,41 @@ RecoveryDecision = WaitDecision | ContinueDecision | BoundedSuccessor | FullSucc
 
 
 def decide_recovery(facts: RecoveryFacts) -> RecoveryDecision:
-    """Raise `InputError` if `facts` contradict each other, or if a successor has no budget to count."""
+    """Raise `InputError` if `facts` contradict each other, and `RefusedError` if they have no budget."""
     # 1. A silent source can hold a veto, or raise the cost.
     if silent_sources := _find_silent_sources(facts):
-        return WaitDecision(silent_sources=silent_sources)
+        failures = (source.failure for source in facts.statements if source.status is SourceStatus.SILENT)
+        return WaitDecision(reason="; ".join(failures), silent_sources=silent_sources)
 
     # 2. Without a veto, the log is complete. The caller logs any lost roster again.
-    vetoes = _list_vetoing_heads(facts)
+    vetoes = list_vetoing_heads(facts.ledger, (head for source in facts.statements for head in source.heads))
     has_forked_rosters = any(statement.rosters is LogRelation.FORKED for statement in facts.statements)
     if not vetoes and not has_forked_rosters:
         return ContinueDecision(is_stopped=facts.lacks_archived_stop or facts.lacks_registered_withdrawal)
 
-    # 3. The cost depends on the date, which near midnight can differ between the replicas and the witnesses.
-    day_start_seconds = (facts.time_seconds + CLOCK_TOLERANCE_SECONDS) // SECONDS_PER_DAY * SECONDS_PER_DAY
-    if facts.time_seconds < (retry_time_seconds := day_start_seconds + CLOCK_TOLERANCE_SECONDS):
-        return WaitDecision(retry_time_seconds=retry_time_seconds)
-
-    # 4. A successor pays for what the lost entries can have been, or else for every period in doubt.
+    # 3. A successor pays for every period in doubt. Without a time, its first period entry supplies one.
     _verify_proven_prefix(facts, vetoes)
-    time_seconds = max(facts.time_seconds, facts.ledger.time)
+    agreed_seconds, proven = facts.time_seconds, facts.proven_ledger
+    # Replicas that are fast, but within the tolerance, can have logged an entry up to this time.
+    time_seconds = max(agreed_seconds + CLOCK_TOLERANCE_SECONDS if agreed_seconds else 0, facts.ledger.time)
     reasons = _find_full_forfeit_reasons(facts, vetoes, time_seconds)
-    if facts.proven_ledger is None or reasons:
+    if proven is None or proven.budget is None or reasons:
         return _build_full_successor(facts, vetoes, time_seconds, reasons)
-    return _build_bounded_successor(facts.ledger, facts.proven_ledger, vetoes, time_seconds)
+
+    # 4. Or it pays for what the lost entries can have been, which depends on the date and the open period.
+    if agreed_seconds is None:
+        return WaitDecision(
+            reason="the forfeit depends on the date, on which no replica majority and witness quorum agree; "
+            "correct their clocks"
+        )
+    period_start = compute_period_bounds(time_seconds, proven.budget.period_length)[0]
+    if agreed_seconds < (retry_time_seconds := period_start + CLOCK_TOLERANCE_SECONDS):
+        return WaitDecision(
+            reason="the clocks can disagree on the open budget period for another "
+            f"{retry_time_seconds - agreed_seconds} s",
+            retry_time_seconds=retry_time_seconds,
+        )
+    return _build_bounded_successor(facts, proven, vetoes, time_seconds)
 
 
 def _find_silent_sources(facts: RecoveryFacts) -> frozenset[SourceKind]:
@@ -120,33 +141,6 @@ def _find_silent_sources(facts: RecoveryFacts) -> frozenset[SourceKind]:
     return missing_sources | {
         statement.kind for statement in facts.statements if statement.status is SourceStatus.SILENT
     }
-
-
-def _list_vetoing_heads(facts: RecoveryFacts) -> list[StatedHead]:
-    """Omit the heads that an earlier successor has paid for, so that one recovery ends each halt."""
-    charges, final_heads = facts.ledger.branch_charges, map_final_heads(facts.ledger.chain)
-    listed_heads = {(charge.generation, _truncate_root(charge.head)) for charge in charges}
-    listed_heads |= {(generation, _truncate_root(head)) for generation, head in final_heads.items()}
-    paid_sizes = {generation: head.size for generation, head in final_heads.items()}
-    for charge in charges:
-        if not charge.rho:  # A charge with rho covers the releases of its own tree, and no forfeit's.
-            paid_sizes[charge.generation] = max(charge.head.size, paid_sizes.get(charge.generation, 0))
-
-    vetoes = []
-    for stated in (head for statement in facts.statements for head in statement.heads):
-        generation, head = stated.generation, stated.head
-        if stated.relation is LogRelation.PREFIX or (generation, _truncate_root(head)) in listed_heads:
-            continue
-        if generation in final_heads and _are_conflicting_heads(head, final_heads[generation]):
-            vetoes.append(StatedHead(generation=generation, head=head, relation=LogRelation.FORKED))
-        elif stated.relation is LogRelation.FORKED or head.size > paid_sizes.get(generation, -1):
-            vetoes.append(stated)
-    return vetoes
-
-
-def _are_conflicting_heads(head: TreeHead, other: TreeHead) -> bool:
-    has_roots = UNKNOWN_ROOT not in (head.root, other.root)
-    return has_roots and head.size == other.size and _truncate_root(head) != _truncate_root(other)
 
 
 def _verify_proven_prefix(facts: RecoveryFacts, vetoes: Sequence[StatedHead]) -> None:
@@ -170,6 +164,12 @@ def _find_full_forfeit_reasons(
     commands = {statement.commands for statement in statements}
     rosters = {statement.rosters for statement in statements}
     has_pending_change = proven is not None and (proven.next_budget or proven.next_plan) is not None
+    witness_heads = (
+        head for source in statements if source.kind is SourceKind.WITNESSES for head in source.heads
+    )
+    witnessed_end = max(
+        [_get_position(ledger), *((stated.generation, stated.head.size) for stated in witness_heads)]
+    )
     conditions = {
         FullForfeitReason.SKIPPED_SOURCE: any(
             statement.status is SourceStatus.SKIPPED for statement in statements
@@ -178,6 +178,12 @@ def _find_full_forfeit_reasons(
             LogRelation.FORKED in commands | rosters | {veto.relation for veto in vetoes}
             or _count_conflicting_roots(vetoes) > 1
         ),
+        FullForfeitReason.RESTORED_WITNESSES: any(
+            (veto.generation, veto.head.size) > witnessed_end
+            for veto in vetoes
+            if veto.generation == generation
+        ),
+        FullForfeitReason.STANDARD_QUORUM: not can_fence_replicas(ledger.chain.roster),
         FullForfeitReason.BEYOND_DECLARED_END: any(veto.generation < generation for veto in vetoes),
         FullForfeitReason.LOST_COMMAND: LogRelation.LONGER in commands or facts.lacks_registered_withdrawal,
         FullForfeitReason.LOST_ROSTER: (
@@ -198,9 +204,10 @@ def _find_full_forfeit_reasons(
 
 
 def _build_bounded_successor(
-    ledger: SiteLedger, proven: SiteLedger, vetoes: Sequence[StatedHead], time_seconds: int
+    facts: RecoveryFacts, proven: SiteLedger, vetoes: Sequence[StatedHead], time_seconds: int
 ) -> BoundedSuccessor:
-    generation, declared_end = _select_declared_end(ledger, vetoes)
+    ledger = facts.ledger
+    generation, declared_end = _select_declared_end(facts, vetoes)
     lost_entry_count = declared_end.size - proven.size
     forfeit = build_bounded_forfeit(proven, ledger.get_earlier_rho(), lost_entry_count, time_seconds)
     forfeit = replace(forfeit, branch_charges=_list_paid_heads(ledger, proven, vetoes))
@@ -212,6 +219,7 @@ def _build_bounded_successor(
     return BoundedSuccessor(
         ended_generation=generation,
         declared_end=declared_end,
+        time_seconds=time_seconds,
         forfeit=forfeit,
         forfeited_rho=period.rho_spent - known_rho,
         earlier_rho=compute_earlier_rho(forfeit, time_seconds),
@@ -236,7 +244,7 @@ def _build_full_successor(
 ) -> FullSuccessor:
     ledger, proven, actions = facts.ledger, facts.proven_ledger, facts.later_actions
     if ledger.budget is None and not any(isinstance(action, SetBudget) for action in actions):
-        raise InputError("the log has no budget, so the owner must state the highest one that the site had")
+        raise RefusedError("no source has a budget; restore the owner's archive_directory from a backup")
     forfeit = build_forfeit(
         [ledger],
         proven,
@@ -247,10 +255,11 @@ def _build_full_successor(
     )
     forfeit = replace(forfeit, closed_through=max(forfeit.closed_through, convert_to_date(time_seconds)))
     known_rho = ledger.period.rho_spent if ledger.period and time_seconds < ledger.period.end else 0
-    generation, declared_end = _select_declared_end(ledger, vetoes)
+    generation, declared_end = _select_declared_end(facts, vetoes)
     return FullSuccessor(
         ended_generation=generation,
         declared_end=declared_end,
+        time_seconds=time_seconds,
         forfeit=forfeit,
         forfeited_rho=max(0, build_forfeited_period(forfeit, time_seconds).rho_spent - known_rho),
         earlier_rho=compute_earlier_rho(forfeit, time_seconds),
@@ -259,18 +268,28 @@ def _build_full_successor(
     )
 
 
-def _select_declared_end(ledger: SiteLedger, vetoes: Sequence[StatedHead]) -> tuple[int, TreeHead]:
-    """Return the newest generation and its largest head. A source's whole root wins a tie."""
+def _select_declared_end(facts: RecoveryFacts, vetoes: Sequence[StatedHead]) -> tuple[int, TreeHead]:
+    """Return the newest generation and its largest head.
+
+    Of several roots, audits expect the present shard's, and otherwise the one that most sources state.
+    """
+    ledger = facts.ledger
     own = StatedHead(
         generation=ledger.chain.roster.generation, head=_build_head(ledger), relation=LogRelation.PREFIX
     )
+    kinds = collections.defaultdict(list)
+    for statement in facts.statements:
+        for stated in statement.heads if statement.kind is not SourceKind.MODEL_LOG else ():
+            kinds[truncate_root(stated.head)].append(statement.kind)
     largest = max(
         [own, *vetoes],
         key=lambda stated: (
             stated.generation,
             stated.head.size,
             not is_listed_head(stated.head),
-            stated is not own,
+            SourceKind.SHARD in kinds[truncate_root(stated.head)],
+            len(kinds[truncate_root(stated.head)]),
+            stated is own,
             stated.head.root,
         ),
     )
@@ -305,9 +324,7 @@ def _count_branches(
 
 def _count_conflicting_roots(vetoes: Sequence[StatedHead]) -> int:
     """Return the number of branches that `vetoes` prove, which is the most roots at one size, or 1."""
-    heads = {
-        (veto.generation, _truncate_root(veto.head)) for veto in vetoes if veto.head.root != UNKNOWN_ROOT
-    }
+    heads = {(veto.generation, truncate_root(veto.head)) for veto in vetoes if veto.head.root != UNKNOWN_ROOT}
     return max(collections.Counter((generation, head.size) for generation, head in heads).values(), default=1)
 
 
@@ -315,7 +332,9 @@ def _list_paid_heads(
     ledger: SiteLedger, proven: SiteLedger | None, vetoes: Sequence[StatedHead]
 ) -> tuple[BranchCharge, ...]:
     """Audits expect the entries of a head with a whole root, so only the proven prefix has one."""
-    heads = {(veto.generation, _truncate_root(veto.head)) for veto in vetoes}
+    heads = {(veto.generation, truncate_root(veto.head)) for veto in vetoes}
+    if proven is None or _get_position(proven) != _get_position(ledger):
+        heads.add((ledger.chain.roster.generation, truncate_root(_build_head(ledger))))
     if proven is not None:
         heads.add((proven.chain.roster.generation, _build_head(proven)))
     heads -= {(charge.generation, charge.head) for charge in ledger.branch_charges}
@@ -330,7 +349,3 @@ def _get_position(ledger: SiteLedger) -> tuple[int, int]:
 
 def _build_head(ledger: SiteLedger) -> TreeHead:
     return TreeHead(ledger.size, ledger.build_checkpoint().root.hex())
-
-
-def _truncate_root(head: TreeHead) -> TreeHead:
-    return build_listed_head(head.size, bytes.fromhex(head.root))

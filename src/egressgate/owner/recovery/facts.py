@@ -14,8 +14,8 @@ class RecoveryFacts:
     # of an ended generation. None if there is no such state.
     proven_ledger: SiteLedger | None
     statements: tuple[SourceStatement, ...]
-    # Read after every head. Both quorums agree on it, because a later date is irreversible.
-    time_seconds: int
+    # Read after every head. None unless both quorums agree on it, because a later date is irreversible.
+    time_seconds: int | None
     lacks_archived_stop: bool = False
     lacks_registered_withdrawal: bool = False
     is_archive_stale: bool = False  # The archive lacks a logged command, so it can lack a lost one too.

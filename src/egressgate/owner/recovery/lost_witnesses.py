@@ -10,6 +10,7 @@ from egressgate.api.log import Empty
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import EgressGateError
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Witness
 from egressgate.owner.config import AUDITOR_CONFIG_FILE_NAME
 from egressgate.owner.recovery.lost_rotation import AuditorRouteConfig
@@ -26,7 +27,8 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 async def fetch_witness_checkpoints(session: LogSession, owner_config_file: Path) -> tuple[bytes, ...]:
     """Return what a mandatory witness holds, and what any other holds beyond the gate and the quorum."""
     ledger = (await session.call_endpoint(GET_POLICY, Empty())).ledger
-    roster, notes = (session.archive.find_chain() or ledger.chain).roster, list[tuple[Checkpoint, bytes]]()
+    chain, notes = session.archive.find_chain() or ledger.chain, list[tuple[Checkpoint, bytes]]()
+    roster = chain.roster
     holder_keys = defaultdict[Checkpoint, set[VerifierKey]](set)
     own_size = ledger.size if ledger.chain.roster.origin == roster.origin else 0
     route_file = owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME
@@ -40,8 +42,12 @@ async def fetch_witness_checkpoints(session: LogSession, owner_config_file: Path
         with contextlib.suppress(EgressGateError):
             query = LogQuery(origin=roster.origin)
             reply = await call_endpoint(http, witness.url, READ_KNOWN_CHECKPOINTS, query, timeout_seconds)
+            # The archive can lack the roster whose replica keys signed the checkpoint.
+            extends_chain = reply.roster_notes[: len(chain.notes)] == chain.notes
+            known_chain = verify_chain(reply.roster_notes) if extends_chain else chain
+            signing_roster = known_chain.get_last_roster(roster.generation)
             for note in reply.checkpoints:
-                checkpoint = roster.verify_replica_signatures(parsed_note := parse_note(note))
+                checkpoint = signing_roster.verify_replica_signatures(parsed_note := parse_note(note))
                 # A smaller tree of one optional witness may be a branch that a quorum has abandoned.
                 if checkpoint.size > own_size or witness.is_mandatory:
                     notes.append((checkpoint, note))

@@ -1,157 +1,206 @@
-"""Builds and signs the one record with which a successor log begins, complete and paused."""
+"""The commands with which a successor log begins: the gate's policy, and the archive's confirmed commands."""
 
-import itertools
+import datetime
 from collections.abc import Sequence
-from typing import NamedTuple
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, NamedTuple, TypeVar
 
-from msgspec.structs import replace
-
-from egressgate.api.successor import Predecessor, summarize_branch
+from egressgate.api.recovery_facts import GateFacts
 from egressgate.errors import RefusedError
+from egressgate.ledger import commands
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.commands import Action, ActivateFormat, SetRetention, StartSuccessor
+from egressgate.ledger.commands import Action, SetBudget, SetRetention, StartSuccessor
+from egressgate.ledger.erasure import ErasurePolicy
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
-from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import Archive, CommandCopy
-from egressgate.owner.recovery.evidence import LostCopy
-from egressgate.owner.recovery.forfeit import build_forfeit, compute_earlier_rho_increase
-from egressgate.owner.recovery.policy_sources import (
-    combine_policies,
-    drop_replaced_retention,
-    iterate_archived_policies,
-    list_differing_settings,
-    read_branch_policy,
-    split_pending_budget,
-)
-from egressgate.owner.recovery.unproven_deletions import list_unproven_deletions
+from egressgate.owner.recovery.decision import BoundedSuccessor, FullSuccessor
+from egressgate.owner.recovery.strictest_limits import combine_budgets, combine_guarantees
+
+_Limit = TypeVar("_Limit", SetBudget, commands.SetLifetimeCap)
+
+
+class _Candidate(NamedTuple):
+    position: tuple[int, int]  # Its generation and sequence number.
+    copy: CommandCopy
+    is_confirmed: bool  # A log is known to have had it.
 
 
 class SuccessorDraft(NamedTuple):
     actions: list[tuple[Action, bytes]]  # The first commands' actions and payloads.
-    lost_copies: list[CommandCopy]  # The archive's commands that follow the gate's last one.
-    differing_settings: tuple[str, ...]
+    is_closed: bool
+    lost_command_count: int  # The archive's commands that follow the gate's last one.
+    unacknowledged_types: tuple[str, ...]  # Of those among them that no acknowledgement confirms.
+    differing_settings: tuple[str, ...]  # Those for which the gate and the archive have several values.
 
-    def list_unacknowledged_types(self) -> tuple[str, ...]:
-        """Omit a bootstrap's commands, which have no `log_time` and are not acknowledged one by one."""
-        copies = itertools.takewhile(lambda copy: not copy.acknowledgement, reversed(self.lost_copies))
-        candidates = [each for copy in copies for each in copy.list_candidates() if each.log_time]
-        candidates += list_unproven_deletions(self.lost_copies)
-        return tuple(sorted({str(each.command.action.__struct_config__.tag) for each in candidates}))
+
+@dataclass(slots=True, kw_only=True)
+class _CarriedPolicy:
+    """The gate's policy after the archive's confirmed commands that it lacks, without the limits."""
+
+    plan: bytes | None
+    erasure_policy: ErasurePolicy
+    replay_key: str | None
+    is_closed: bool
+
+    def apply_command(self, copy: CommandCopy) -> None:
+        match action := copy.command.action:
+            case StartSuccessor():  # A later command of its bootstrap sets any replay key.
+                self.plan, self.replay_key = copy.payload or self.plan, None
+                self.is_closed |= action.is_closed
+            case commands.ApprovePlan():
+                self.plan = copy.payload
+            case SetRetention():
+                self.erasure_policy = self.erasure_policy.apply_command(action, copy.entry_time)
+            case commands.SetReplayKey():
+                self.replay_key = action.public_key
+            case commands.Close():
+                self.is_closed = True
 
 
 def draft_successor(
     archive: Archive,
-    predecessor: Predecessor,
-    generation: int,
-    lost_copies: Sequence[LostCopy] = (),
+    facts: GateFacts,
+    decision: BoundedSuccessor | FullSuccessor,
     diverged_sequence: int | None = None,
 ) -> SuccessorDraft:
-    """Return the start of `generation`. It depends on no clock, so detached signatures stay valid.
-
-    From `diverged_sequence` on, the gate has other commands than the archive.
-    """
-    own_ledger = predecessor.branches[0].ledger
-    own_head = TreeHead(own_ledger.size, own_ledger.build_checkpoint().root.hex())
-    has_one_history = (
-        diverged_sequence is None
-        and len(predecessor.branches) == 1
-        and all(
-            each.copy.has_prefix(own_head)
-            for each in lost_copies
-            if each.copy.generation == own_ledger.chain.roster.generation
-        )
+    """From `diverged_sequence` on, the gate has other commands than the archive."""
+    ledger = facts.ledger
+    policy = _CarriedPolicy(
+        plan=ledger.newest_plan,
+        erasure_policy=ledger.erasure_policy,
+        replay_key=ledger.replay_key,
+        is_closed=ledger.is_closed or bool(archive.list_lost_closure_files(ledger)),
     )
-    predecessor = _add_lost_copies(predecessor, lost_copies)
-    generations = [archive.list_commands(each) for each in range(generation)]
-    policies = [read_branch_policy(branch) for branch in predecessor.branches]
-    gate_position = policies[0].position
-    if diverged_sequence is not None:
-        gate_position = gate_position[0], diverged_sequence
-    policies += iterate_archived_policies(generations, gate_position, max(each.log_time for each in policies))
-    policy = combine_policies(drop_replaced_retention(policies) if has_one_history else policies)
-    if policy.budget is None:
-        raise RefusedError(
-            f"neither the gate nor the mirror has a budget; restore {archive.directory} from a backup"
+    gate_position, withdrawals = (
+        get_shared_command_position(ledger, diverged_sequence),
+        set(facts.withdrawals),
+    )
+    candidates = [
+        candidate
+        for generation in range(decision.ended_generation + 1)
+        for candidate in _list_candidates(archive, generation)
+    ]
+    lost = [candidate for candidate in candidates if candidate.position >= gate_position]
+    for position, copy, is_confirmed in candidates:
+        if is_confirmed and position >= gate_position:
+            policy.apply_command(copy)
+        # The gate has the date of a withdrawal that it logged, which an old copy can lack.
+        if (
+            is_confirmed
+            and (position >= gate_position or copy.entry_time)
+            and (withdrawal := copy.find_withdrawal())
+        ):
+            withdrawals.add(withdrawal)
+
+    values: dict[str, list[Any]] = {
+        "budget": _list_limits(ledger.newest_budget, candidates, SetBudget),
+        "lifetime_cap": [
+            combine_guarantees([cap])  # It omits `earlier_rho`, which the forfeit counts.
+            for cap in _list_limits(ledger.lifetime_cap, candidates, commands.SetLifetimeCap)
+        ],
+        "plan": [ledger.newest_plan, policy.plan],
+        "retention_days": [ledger.erasure_policy.retention_days, policy.erasure_policy.retention_days],
+        "replay_key": [ledger.replay_key, policy.replay_key],
+    }
+    if isinstance(decision, BoundedSuccessor):
+        start, plan, values = decision.start, decision.plan, {}
+    else:
+        start, plan = (
+            _build_full_start(ledger, policy, values["budget"], values["lifetime_cap"], decision),
+            policy.plan,
         )
+        withdrawals.add(decision.withdrawal)
+    # A merge sees only ordinary withdrawals, so the start does not hold them itself.
+    later_actions: list[Action] = [*sorted(withdrawals, key=encode_canonical)]
+    later_actions += [
+        SetRetention(
+            days=rule.days, last_window=None if rule.last_window == datetime.date.max else rule.last_window
+        )
+        for rule in reversed(policy.erasure_policy.retention_rules)
+    ]
+    if policy.replay_key and not start.is_closed:
+        later_actions.append(commands.SetReplayKey(public_key=policy.replay_key))
+    unacknowledged_types = {
+        str(copy.command.action.__struct_config__.tag)
+        for (generation, _), copy, is_confirmed in lost
+        if generation == decision.ended_generation and copy.log_time and not is_confirmed
+    }
+    return SuccessorDraft(
+        [
+            (commands.ActivateFormat(format=LOG_FORMAT), b""),
+            (start, plan or b""),
+            *((action, b"") for action in later_actions),
+        ],
+        start.is_closed,
+        len({candidate.position for candidate in lost}),
+        tuple(sorted(unacknowledged_types)),
+        tuple(name for name, options in values.items() if len(set(options) - {None}) > 1),
+    )
 
-    def list_copies(position: tuple[int, int]) -> list[CommandCopy]:
-        return [
-            copy
-            for index, copies in enumerate(generations)
-            for copy in copies
-            if (index, copy.command.sequence) >= position
-        ]
 
-    ledgers, receipted = [branch.ledger for branch in predecessor.branches], predecessor.receipted_ledger
-    signed_copies = list_copies(min(receipted.command_position, gate_position) if receipted else (0, 0))
-    signed_actions = [each.command.action for copy in signed_copies for each in copy.list_candidates()]
-    omitted_rho = _compute_omitted_rho(archive, predecessor)
-    budget, next_budget = split_pending_budget(ledgers, policy.budget)
-    start = StartSuccessor(
-        budget=budget,
-        next_budget=next_budget,
-        lifetime_cap=policy.lifetime_cap,
+def get_shared_command_position(ledger: SiteLedger, diverged_sequence: int | None) -> tuple[int, int]:
+    """Return the position of the archive's first command that `ledger` may lack."""
+    generation, next_sequence = ledger.command_position
+    return generation, next_sequence if diverged_sequence is None else diverged_sequence
+
+
+def _list_limits(
+    logged: _Limit | None, candidates: Sequence[_Candidate], limit_type: type[_Limit]
+) -> list[_Limit]:
+    """Return the gate's limit, the archive's last confirmed one, and each that may have replaced it."""
+    limits: list[_Limit] = []
+    for _, copy, is_confirmed in candidates:
+        actions: list[Action | None] = [action := copy.command.action]
+        if isinstance(action, StartSuccessor):
+            actions = [action.next_budget or action.budget, action.lifetime_cap]
+        if matches := [limit for limit in actions if isinstance(limit, limit_type)]:
+            limits = matches if is_confirmed else limits + matches
+    return [limit for limit in (logged, *limits) if isinstance(limit, limit_type)]
+
+
+def _build_full_start(
+    ledger: SiteLedger,
+    policy: _CarriedPolicy,
+    budgets: Sequence[SetBudget],
+    lifetime_caps: Sequence[commands.SetLifetimeCap],
+    decision: FullSuccessor,
+) -> StartSuccessor:
+    if not budgets:
+        raise RefusedError("no source has a budget; restore the owner's archive_directory from a backup")
+    newest = combine_budgets(budgets, policy.plan)
+    current = ledger.budget or newest  # As in any log, another delta or period length is pending.
+    is_pending = (Decimal(current.delta), current.period_length) != (
+        Decimal(newest.delta),
+        newest.period_length,
+    )
+    return StartSuccessor(
+        budget=current if is_pending else newest,
+        next_budget=newest if is_pending else None,
+        lifetime_cap=combine_guarantees(lifetime_caps) if lifetime_caps else None,
         plan_sha256=compute_payload_digest(policy.plan or b""),
-        is_closed=policy.is_closed or bool(archive.list_lost_closure_files(ledgers[0])),
-        forfeit=build_forfeit(
-            ledgers,
-            receipted,
-            predecessor.later_actions + signed_actions,
-            omitted_rho,
-            predecessor.branch_charges,
-            predecessor.lost_branch_count,
-        ),
-    )
-    # A merge sees only ordinary withdrawals, so the statement does not hold them itself.
-    withdrawals = sorted(policy.withdrawals, key=encode_canonical)
-    actions: list[tuple[Action, bytes]] = [
-        (ActivateFormat(format=LOG_FORMAT), b""),
-        (start, policy.plan or b""),
-        *((withdrawal, b"") for withdrawal in withdrawals),
-    ]
-    if policy.retention_days is not None:
-        actions.append((SetRetention(days=policy.retention_days), b""))
-        actions += [
-            (SetRetention(days=rule.days, last_window=rule.last_window), b"")
-            for rule in policy.earlier_retention.retention_rules
-            if rule.days < policy.retention_days
-        ]
-    if policy.replay_key and policy.replay_key.public_key and not start.is_closed:
-        actions.append((policy.replay_key, b""))
-    return SuccessorDraft(actions, list_copies(gate_position), list_differing_settings(policies))
-
-
-def _add_lost_copies(predecessor: Predecessor, lost_copies: Sequence[LostCopy]) -> Predecessor:
-    """The auditor's copy counts as a shard's conflicting branch does, unless a successor has replaced it."""
-    own_generation = predecessor.branches[0].ledger.chain.roster.generation
-    copies = [each.copy for each in lost_copies if each.copy.generation >= own_generation]
-    min_time = predecessor.receipted_ledger.time if predecessor.receipted_ledger else 0
-    later_entries = (
-        entry
-        for copy in copies
-        for entry in copy.list_command_entries()
-        if entry.time >= min_time or copy.generation > own_generation
-    )
-    return replace(
-        predecessor,
-        branches=predecessor.branches
-        + [summarize_branch(copy.ledger, copy.list_command_entries()) for copy in copies],
-        later_actions=predecessor.later_actions + [entry.parse_command().action for entry in later_entries],
-        branch_charges=predecessor.branch_charges + [each.charge for each in lost_copies if each.charge],
+        is_closed=policy.is_closed,
+        forfeit=decision.forfeit,
     )
 
 
-def _compute_omitted_rho(archive: Archive, predecessor: Predecessor) -> int:
-    """Return the known spend that neither the receipted state nor the periods after it count."""
-    if (receipted := predecessor.receipted_ledger) is None:
-        return 0
-    actions = [
-        each.command.action
-        for copy in archive.list_commands(*receipted.command_position)
-        for each in copy.list_candidates()
-    ]
-    for ledger in (branch.ledger for branch in predecessor.branches):
-        if ledger.lifetime_cap and ledger.chain.roster.origin == receipted.chain.roster.origin:
-            actions.append(ledger.lifetime_cap)
-    return compute_earlier_rho_increase(receipted, actions)
+def _list_candidates(archive: Archive, generation: int) -> list[_Candidate]:
+    """Return, in order, each archived command that `generation` can have had.
+
+    A confirmation is an acknowledgement, of the command or of a later one whose digests lead back to it.
+    A later sequence number is none, because another copy of the archive may have used the earlier one.
+    """
+    candidates: list[_Candidate] = []
+    confirmed_digest: str | None = None
+    for copy in reversed(archive.list_commands(generation)):
+        expected_digest, confirmed_digest = confirmed_digest, None
+        for candidate in reversed(copy.list_candidates()):
+            command = candidate.command
+            is_chained = expected_digest is not None and expected_digest == command.compute_chain_digest()
+            is_confirmed = bool(candidate.acknowledgement) or is_chained or candidate.is_in_bootstrap
+            candidates.append(_Candidate((generation, command.sequence), candidate, is_confirmed))
+            if is_confirmed and confirmed_digest is None:
+                confirmed_digest = command.previous_sha256
+    return candidates[::-1]
