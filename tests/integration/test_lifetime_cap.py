@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 
+from egressgate.owner.client import Owner
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.integration.test_recovery import lose_undelivered_entries
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli, wait_until
@@ -133,7 +134,10 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     for name, directory in directories.items():
         shutil.copytree(tmp_path / name, directory)
     cluster.start_nodes([*witnesses, *gates])
-    pass_mirror_check(cluster, shards)
+    # An emptied witness learns the log only while the shard answers.
+    pass_mirror_check(
+        cluster, shards, lambda: Owner(cluster.get_config("owner")).pause_releases().acknowledgement
+    )
     cluster.set_clock(START_TIME + datetime.timedelta(days=90))
     for command in ("pause", "resume"):
         run_policy(cluster, command)
