@@ -19,6 +19,7 @@ from egressgate.tlog.merkle import compute_root
 class SourceHead(NamedTuple):
     stated: StatedHead
     shared_size: int = 0  # For a fork: both branches are known to have this many first entries.
+    has_report: bool = False  # Its report halts the log, and ceases to if a quorum proves it abandoned.
 
 
 def compute_head(log: GateLog, generation: int, size: int) -> TreeHead:
@@ -70,7 +71,7 @@ class _Veto:
         ]
 
     def __call__(self) -> str | None:
-        for stated, _ in self.list_heads():
+        for stated, *_ in self.list_heads():
             return (
                 f"a tree of size {stated.head.size} in generation {stated.generation}, which this log lacks"
             )

@@ -23,7 +23,7 @@ async def replay_proven_prefix(
         map_final_heads(newest.chain),
     )
     shared_end = max_position = min(max_position or end, end)
-    for stated, shared_size in heads:
+    for stated, shared_size, _ in heads:
         for veto in list_vetoing_heads(newest, [stated]):
             max_position = min(max_position, PrefixPosition(veto.generation, veto.head.size - 1))
             if veto.relation is LogRelation.FORKED:

@@ -61,7 +61,7 @@ class Source(NamedTuple):
 async def halt_for_sources(log: GateLog, sources: Iterable[Source]) -> None:
     await log.confirm_leadership()
     for source in sources:
-        halt_for_veto(log, source.name, source.heads)
+        halt_for_veto(log, source.name, [head for head in source.heads if not head.has_report])
 
 
 async def read_witnesses(

@@ -59,7 +59,7 @@ def list_lost_tips(log: GateLog, roster: Roster, reports: TreeReports) -> list[S
         is_forked = all(tree not in report.trees for report in reports.values()) or (
             generation < log.store.generation and all(paid_trees.isdisjoint(run) for _, run in holders)
         )
-        stated, shared_size = _compare_runs(log, generation, tree, holders)
+        stated, shared_size, _ = _compare_runs(log, generation, tree, holders)
         tips.append(
             SourceHead(replace(stated, relation=LogRelation.FORKED) if is_forked else stated, shared_size)
         )
@@ -126,8 +126,8 @@ def compare_witnessed_head(log: GateLog, generation: int, head: TreeHead, report
     """Compare a witness's checkpoint, whose earlier trees can show a fork."""
     tree = _convert_to_tree(head)
     runs = [(key, report.trees) for key, report in reports.items() if tree in report.trees]
-    stated, shared_size = _compare_runs(log, generation, tree, runs)
-    return SourceHead(replace(stated, head=head), shared_size)
+    stated, shared_size, _ = _compare_runs(log, generation, tree, runs)
+    return SourceHead(replace(stated, head=head), shared_size, has_report=True)
 
 
 def _compare_runs(
