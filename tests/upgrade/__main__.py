@@ -19,6 +19,7 @@ from tests.upgrade.payload_files import check_payload_files
 from tests.upgrade.plan_rollout import check_plan_rollout
 from tests.upgrade.rolling import RollingUpgrade
 from tests.upgrade.site_rosters import check_site_rosters
+from tests.upgrade.unfinished_recovery import check_unfinished_recovery
 
 CHECKS: dict[str, Callable[[Fleet], None]] = {
     "vendor-first": lambda fleet: RollingUpgrade(fleet).run(),
@@ -34,6 +35,7 @@ CHECKS: dict[str, Callable[[Fleet], None]] = {
     "erasure": check_erasure,
     "plan-rollout": check_plan_rollout,
     "site-rosters": check_site_rosters,
+    "unfinished-recovery": check_unfinished_recovery,
     "interface": compare_interfaces,
 }
 
