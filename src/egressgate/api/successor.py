@@ -1,6 +1,5 @@
 """What a gate and an owner's command exchange instead of `recovery_facts`, if one of them is of 0.6.0."""
 
-
 from egressgate.api.log import Message
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.commands import Action, BranchCharge, Withdrawal
