@@ -59,7 +59,7 @@ DEFAULT_SETTINGS = RecoverySettings()
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
-class Assessment:
+class SourceAssessment:
     decision: RecoveryDecision
     facts: GateFacts
     cause: str  # Why a successor would be needed.
@@ -84,7 +84,7 @@ async def assess_sources(
     settings: RecoverySettings,
     evidence: Evidence,
     refill: gate.RecoveryReply | None = None,
-) -> Assessment:
+) -> SourceAssessment:
     """Without `refill`, it is a dry run, in which the gate states the log that a refill would leave."""
     archived = session.archive.find_chain()
     query = FactsQuery(
@@ -148,7 +148,7 @@ async def assess_sources(
     if refill and refill.last_witnessed and isinstance(decision, ContinueDecision):
         raise ConflictError("the halted log has become complete; run `egressgate gate recover` again")
     halt_reason = (await session.call_endpoint(gate.GET_POLICY, Empty())).halt_reason
-    return Assessment(
+    return SourceAssessment(
         decision=decision,
         facts=facts,
         cause=(halt_reason or "a source holds entries that the log lacks").partition(";")[0],

@@ -23,8 +23,8 @@ from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.abandoned_branches import find_fork_epoch
 from egressgate.owner.recovery.assessment import (
     DEFAULT_SETTINGS,
-    Assessment,
     RecoverySettings,
+    SourceAssessment,
     assess_sources,
 )
 from egressgate.owner.recovery.decision import BoundedSuccessor, ContinueDecision, FullSuccessor
@@ -142,7 +142,7 @@ class _RecoveryRun:
             raise UnavailableError(f"{refill.refilled_count} entries were copied back, but {OVERRIDE_ADVICE}")
         return refill
 
-    async def _finish_recovery(self, assessment: Assessment) -> None:
+    async def _finish_recovery(self, assessment: SourceAssessment) -> None:
         session, is_stopped = self.session, self.result.is_stopped
         if assessment.lost_withdrawals:  # Only the vendor vouches for them, so the owner repeats them.
             await submit_stop(session)

@@ -16,7 +16,7 @@ from egressgate.ledger.forfeit import build_forfeited_period
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.recovery.assessment import Assessment, store_decision_time
+from egressgate.owner.recovery.assessment import SourceAssessment, store_decision_time
 from egressgate.owner.recovery.decision import BoundedSuccessor, FullSuccessor
 from egressgate.owner.recovery.deferred_commands import store_pending_plan
 from egressgate.owner.recovery.evidence import read_checkpoint
@@ -36,7 +36,7 @@ OVERRIDE_ADVICE = (
 
 
 def describe_successor(
-    assessment: Assessment, decision: BoundedSuccessor | FullSuccessor, draft: SuccessorDraft
+    assessment: SourceAssessment, decision: BoundedSuccessor | FullSuccessor, draft: SuccessorDraft
 ) -> Successor:
     """Return the cost that the successor has if its first period opens at the time of the decision."""
     ledger, reasons = assessment.facts.ledger, decision.reasons if isinstance(decision, FullSuccessor) else ()
@@ -64,7 +64,7 @@ def describe_successor(
 async def start_successor(
     session: LogSession,
     replace_key: ReplaceKey,
-    assessment: Assessment,
+    assessment: SourceAssessment,
     decision: BoundedSuccessor | FullSuccessor,
     draft: SuccessorDraft,
 ) -> None:
