@@ -38,8 +38,8 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
 | Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
-| Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). `model recover` took 41 s for 1.2 GB, so a full-size model may exceed its default timeout. Narrow payload files are read from the replicas, and not through ingest nodes |
-| LLM night | When all sites pull at once, the p99 slowdown is [1.9 against 1.5](fleet-pull.md#what-stands-in-the-way-of-15), and a replica that was slow once can stay unused. The default timeout of `release`, 60 s, is shorter than an upload over 4 Mbit/s |
+| Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). `model recover` copies one file at a time, at 20 to 30 MB/s. Narrow payload files are read from the replicas, and not through ingest nodes |
+| LLM night | When all sites pull at once, the p99 slowdown is [1.76 against 1.5](fleet-pull.md#from-19-towards-15). The default timeout of `release`, 60 s, is shorter than an upload over 4 Mbit/s |
 | Old programs | `/v1/mirrored-logs` has no caller but tests |
 | Revocations | `roster revoke-certificate` takes 1 s longer than in 0.5.0. That is its wait for the lifetime of a replica's last roster check, without which a cut-off replica could still admit the certificate |
 
