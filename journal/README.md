@@ -55,6 +55,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [uplink](uplink.md): From a gate's commit to its receipt
 - [adaptive-upload](adaptive-upload.md): Request sizes, slow replicas and repeated bytes
 - [upload-pacing](upload-pacing.md): Pacing the start of an upload
+- [upload-faults](upload-faults.md): What each fault costs a large upload
 - [several-machines](several-machines.md): Several machines, not one process per site
 - [own-raft](own-raft.md): A Raft implementation of our own
 - [exclusion](exclusion.md): A Raft group excludes a dead member
