@@ -17,6 +17,8 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [weekly-queries](weekly-queries.md): The charges and withdrawals of weekly queries
 - [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
 - [seeded-sampler](seeded-sampler.md): Noise as a function of a seed
+- [site-cpu](site-cpu.md): A site's CPU time for an LLM's adapter
+- [send-time](send-time.md): From the send time to the receipt, and the default timeout
 - [release-pipeline](release-pipeline.md): Noise as the totals arrive
 - [early-upload](early-upload.md): Totals before the send time
 - [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format

@@ -124,8 +124,8 @@ On eight quiet cores the first input still took 1.38-1.48 s, or 2.7 times its ha
 With all three, it takes 0.95-1.01 s there, or 1.81-1.92 times its hashing. Few units amortize the totals' page faults less: eight bfloat16 units of 134 million values took 2.9 times their hashing, in 1,136 MiB.
 Taking stripes before a unit instead of after it gained nothing: the thread with the last unit then took them alone.
 
-For the second input, `benchmarks.wide_vectors` reports a difference from NumPy: 46 values differ by one grid unit, where it allows 35. NumPy adds the squares in another order.
-The totals equal those of the kernel on one thread.
+For the second input, `benchmarks.wide_vectors` reported a difference from NumPy: 46 values differed by one grid unit, where it allowed 35. Its tolerance was wrong, and neither sum.
+The squared norm has a relative error of 2e-13 in the kernel's eight lanes and of 1e-13 in BLAS, and the bound is enforced in integers afterwards. With the squares added in the kernel's order, NumPy gives the same totals, which the benchmark now requires.
 
 ## An independent check
 

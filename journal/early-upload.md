@@ -30,7 +30,7 @@ At 41,943,040 values that is 2 CPU seconds of the leader, and 17 sites may share
 | 1,081,344 | 4 Mbit/s, 250 ms | 3.73, 3.73, 3.72 | 2.92 |
 
 The target of 1.2 times that limit is missed: the ratios are 1.22, 2.0 and 1.28. In two traces, the commit came 10 and 25 ms after the send time, and the cosignatures and the entries took one round trip each.
-The whole excess was in the upload to the shard, which cannot start early. It includes the packets' headers and TCP's slow start, which were not measured apart.
+The whole excess was in the upload to the shard, which cannot start early. It includes the packets' headers and TCP's slow start, which [a later trace](send-time.md) divides.
 
 The `files` simulators prepare half of their chunked releases, and change the totals after a quarter of those. `tests/faults/test_prepared_releases.py` runs the path under the history checker.
 

@@ -37,9 +37,9 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Upgrade check | `mixed-faults` failed once, because an idle probe found each paused replica before a delivery did, so that no delivery was hedged |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
-| Wide vectors | `benchmarks.wide_vectors` exceeds its tolerance against NumPy for units of two rows at 42 million values. The totals equal those of one thread |
+| A site | The API takes [nearly three times its CPU limit](site-cpu.md#what-stands-in-the-way), and `releaser serve` [1.25 to 2.9 times its link's](send-time.md#what-stands-in-the-way) |
 | Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). `model recover` copies one file at a time, at 20 to 30 MB/s. Narrow payload files are read from the replicas, and not through ingest nodes |
-| LLM night | When all sites pull at once, the p99 slowdown is [1.76 against 1.5](fleet-pull.md#from-19-towards-15). The default timeout of `release`, 60 s, is shorter than an upload over 4 Mbit/s |
+| LLM night | When all sites pull at once, the p99 slowdown is [1.76 against 1.5](fleet-pull.md#from-19-towards-15) |
 | Old programs | `/v1/mirrored-logs` has no caller but tests |
 | Revocations | `roster revoke-certificate` takes 1 s longer than in 0.5.0. That is its wait for the lifetime of a replica's last roster check, without which a cut-off replica could still admit the certificate |
 

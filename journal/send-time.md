@@ -16,16 +16,23 @@ Milliseconds from a trace of the leader's coroutines under `benchmarks.wide_form
 | The other chunks | 1,007 | 3,914 | |
 | The receipt's commit | 3 | 3 | 4 |
 
-The site's own steps take 30 to 40 ms, and the two exchanges one round trip each, plus the vendor's work. The guess that the site wasted time after its send time was wrong: there was nothing to fix before the first chunk.
+The site's own steps take 30 to 40 ms, and the two exchanges one round trip each, plus the vendor's work. So nearly all of the excess is in the upload of the chunks.
 
 ## What stands in the way
 
 The target counts neither headers, which are 4.6% at packets of 1,500 bytes, nor TCP's slow start. No chunk may leave before its entry is witnessed, so the connections are cold.
-`benchmarks.shard_upload links` sends as many bytes over plain TCP on the same link, and one round trip for the cosignatures is added here. Three runs on a quiet machine, in seconds:
+`benchmarks.shard_upload links` sends as many bytes over plain TCP on the same link, and one round trip for the cosignatures is added here. Three runs of each at a load of 50 on 32 cores, in seconds:
 
-LINKS
+| Link | The link's time and three round trips | 1.2 times that | Plain TCP | `releaser serve` |
+| --- | --- | --- | --- | --- |
+| 1 Gbit/s, 20 ms | 0.40 | 0.48 | 0.63, 0.74, 1.88 | 0.84, 1.10, 1.16 |
+| 100 Mbit/s, 80 ms | 3.61 | 4.33 | 4.17, 4.17, 4.20 | 4.52, 4.58, 4.61 |
+| 4 Mbit/s, 250 ms, 1.1 MB | 2.92 | 3.51 | 3.56, 3.56, 3.56 | 3.79, 3.80, 3.81 |
 
-Warming the connections with padding would save the slow start, and was rejected: it sends a BDP of bytes that no entry accounts for, at the moment when the whole fleet shares the vendor's link.
+**The target is missed, and on two of the links plain TCP misses it too.** On the slower two, `releaser serve` takes 1.07 to 1.10 times as long as plain TCP. Part of that is the start of an upload, which sends 1 MiB and then waits for a reply.
+At 1 Gbit/s, the emulated link and the vendor shared the busy cores, and a quiet machine took 0.74 to 0.88 s earlier.
+
+Warming the connections with padding would save the slow start, and was rejected: it sends a round trip's worth of bytes that no entry accounts for, at the moment when the whole fleet shares the vendor's link.
 
 ## The default timeout
 

@@ -31,7 +31,7 @@ CPU milliseconds of one release from `perf`, on a busy machine with AVX-512 that
 2. **Streamed totals keep their stored size,** usually three bytes for each value and not five. The fixed size hides magnitudes from a vendor that times the release, but a manual release's time already includes the reading of that same size.
 3. **A push waits until it is half full.** It had left with the first chunk, in 178 requests to each follower. Full requests were tried first, and left a last chunk for the followers to pull.
 4. **A TLS client encrypts 128 KiB in one call,** not one record. OpenSSL's buffer keeps that size, so servers, which have thousands of connections, do not.
-5. **An AVX2 kernel decides eight proposals at once.** The quiet machine's leader took 0.6 s more than the busy one's, because it lacks AVX-512 and the compiler's own AVX2 code is slow.
+5. **An AVX2 kernel decides eight proposals at once.** The quiet machine's leader took 0.6 s more than the busy one's. So does the busy one's without AVX-512, because the compiler's own AVX2 code is slow.
    In a loop, the noise takes 0.49-0.59 s and took 0.91-0.95, against 0.29-0.33 with AVX-512. The samples are the same, and 0.2 s of the rest is OpenSSL's keystream.
 
 `benchmarks.wide_forms --forms api` on eight quiet cores. Each row has the medians of nine releases in three alternating runs.
@@ -44,14 +44,20 @@ CPU milliseconds of one release from `perf`, on a busy machine with AVX-512 that
 | The same without 2 | 1.70 | 0.69 | 2.07 | 0.38 |
 | The same without 3 | 1.74 | 0.55 | 2.08 | 0.46 |
 | The same without 4 | 1.78 | 0.57 | 2.12 | 0.40 |
-AVX2ROWS
 
-Equal runs differ by 15% in the leader's time, so only the releaser's and the followers' columns, and change 5, are beyond the noise. Change 1 alone gains little there, because a new page is cheap on that machine.
+Equal runs differ by 15% in the leader's time, so only the releaser's and the followers' columns are beyond the noise. Change 1 alone gains little there, because a new page is cheap on that machine.
 On the busy machine, clearing pages fell from 360 ms to 30 in the releaser. In a loop, change 4 takes 0.07 s for 126 MB, against 0.085.
+Change 5 was timed on the busy machine, with AVX-512 disabled in the sampler, in three alternating runs of two releases. The leader took 2.10-2.51 CPU seconds without it, and 1.77-1.97 with it.
 
 ## What stands in the way
 
-STANDS
+With AVX-512, a site now takes 2.4 to 2.7 CPU seconds on the busy machine (releaser 0.7, leader 1.4 to 1.5, followers 0.5), or under three times the limit at the quiet machine's rates. The profile is flat:
+no symbol but the sampler and SHA-256 has 8%. About a third of it is TLS and its copies, in OpenSSL's records of 16 KiB, each of which releases the GIL.
+
+**The API's night cannot reach 1.5 by this route alone.** Each CPU second of a site adds 2.1 s on a machine that 17 sites share, or 0.23 to a slowdown. Even the limit of 0.93 s would add 0.2 to that of `releaser serve`, whose p99 is 1.4 or more.
+
+**From the totals to the receipt** took 1.55 to 1.83 s on eight quiet cores before change 5, against a roofline of 0.57 to 0.75. The leader's event loop limits it. A trace of a release of 1.34 s has 0.85 s for the upload,
+0.23 to hash, write, sync and check the file, 0.03 for the cosignatures and the entries, and 0.23 for the delivery. The order of a release keeps the last from overlapping the others.
 
 | Not built | Estimated gain | Why not |
 | --- | --- | --- |
