@@ -154,6 +154,8 @@ A download used to fail after one request's timeout without a chunk. It now has 
 
 | Link | Roofline, s | Before, s | Now, s |
 | --- | --- | --- | --- |
+| 4 Mbit/s, 250 ms | 177.7 | 195.0 | 190.2-190.5 |
+| 10 Mbit/s, 250 ms | 71.8 | | 74.7-76.0 |
 | 30 Mbit/s, 250 ms | 24.8 | 27.2-28.4 | 27.0-27.3 |
 | 100 Mbit/s, 250 ms | 8.3 | 11.3 | 10.4-11.3 |
 | 300 Mbit/s, 250 ms | 3.6 | 7.8-7.9 | 6.5-7.2 |
@@ -162,7 +164,7 @@ A download used to fail after one request's timeout without a chunk. It now has 
 | 300 Mbit/s, 80 ms | 2.8 | 3.7-3.8 | 4.0-5.5 |
 | 1,000 Mbit/s, 20 ms | 0.8 | 1.8-1.9 | 1.8-2.2 |
 
-Each cell has two to four runs. "Before" ran at a load of 20, and "Now" at 40 to 60. Fewer connections probably cost the near links some time too: one that leaves slow start early holds a long range.
+Each cell of "Now" has two to four runs, from before the last rule of the previous table. "Before" ran at a load of 20, and "Now" at 40 to 60. Fewer connections probably cost the near links some time too: one that leaves slow start early holds a long range.
 Opening the connections during the model's description ends the first round after 1.1 s, not 1.7. `model pull` peaks at 153 MiB for 84 MB, 139 for 6 MB and 311 for 268 MB, which take 2.5, 0.9 and 3.2 s on loopback.
 
 | Tried at 100 Mbit/s and 250 ms, against 10.9 s | Result |
