@@ -27,6 +27,7 @@ Existing tests and the `admin` simulator refuted each of these.
 | Each reading can stand alone | A former shard halted the log, and was silent at the next reading, so no successor ever listed its head | The facts include every head that halts the log |
 | Withheld entries affect nobody | An erasure among them never reached the shard, and audits reported it as overdue | The present shard gets the proof of each erasure that the successor has not repeated |
 | Late entries can stay on their shard | A version had used them, the site moved, and `model verify` failed | It reads a former shard that has all of the site's ranges |
+| A shard can keep late entries unaided | One lacked its payload file, so the shard signed no further receipt for that log, and every merge reported the site as deferred | The gate delivers the file if it has that entry, and otherwise the successor logs its loss |
 | Any witness's root can be the declared end | One held an abandoned tree of the quorum's size, and the audit reported `last-witnessed` | The root that most witnesses hold |
 | A longer ended generation always halts | It halted a successor that no witness had cosigned, which the gate can discard at no cost | The deliverer halts only a witnessed successor |
 

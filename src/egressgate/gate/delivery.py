@@ -13,11 +13,10 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.gate.deliverable_entries import get_deliverable_size
+from egressgate.gate.ended_mirror import reconcile_ended_mirror
 from egressgate.gate.file_delivery import FileDeliverer
 from egressgate.gate.periods import GateLog
 from egressgate.gate.restore_wait import require_settled_restore
-from egressgate.gate.vetoes import SourceHead, compare_head, convert_to_head, halt_for_veto
-from egressgate.ledger.abandoned_branches import find_witnessed_checkpoint
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
@@ -25,7 +24,6 @@ from egressgate.node.backoff import Backoff
 from egressgate.signedlog.erased_payloads import omit_erased_payloads
 from egressgate.signedlog.mirror_check import MirrorHistoryError
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.tlog.note import parse_note
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import (
     CALL_TIMEOUT_SECONDS,
@@ -156,27 +154,17 @@ class Deliverer:
             except VerificationError as error:
                 if generation == log.store.generation:
                     raise
-                self._check_ended_mirror(generation, error)
+                if not isinstance(error, MirrorHistoryError):
+                    logger.warning(
+                        "the mirror of the ended generation %d differs from it: %s", generation, error.check
+                    )
+                elif (
+                    head := await reconcile_ended_mirror(log, generation, error.head)
+                ) and self._sized_mirror:
+                    self.files.record_head(self._sized_mirror, generation, head, head.size)
                 # Nothing is sent to this mirror until its head is a prefix, as that of an emptied shard is.
                 self._observed_generations.add(generation)
                 self._mirror_sizes[generation] = get_deliverable_size(log, generation)
-
-    def _check_ended_mirror(self, generation: int, error: VerificationError) -> None:
-        """The shard keeps what it has up to the declared end. Any other head halts the log."""
-        if not isinstance(error, MirrorHistoryError) or error.head.checkpoint is None:
-            logger.warning(
-                "the mirror of the ended generation %d differs from it: %s", generation, error.check
-            )
-            return
-        log, note = self._log, parse_note(error.head.checkpoint)
-        checkpoint = find_witnessed_checkpoint(log.store.state.chain, generation, note)
-        # A successor that no witness has cosigned is discarded instead, if its predecessor has continued.
-        if checkpoint and log.store.head.checkpoint:
-            halt_for_veto(
-                log,
-                "the mirror of an ended generation",
-                [SourceHead(compare_head(log, generation, convert_to_head(checkpoint)))],
-            )
 
     async def _complete_mirror(self, generation: int) -> None:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""

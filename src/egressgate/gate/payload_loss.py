@@ -11,11 +11,13 @@ logger = logging.getLogger(__name__)
 async def log_payload_loss(log: GateLog, generation: int, index: int) -> None:
     async with log.open_draft(is_time_required=False) as draft:
         leaves = (
-            each
-            for each in log.store.files.leaves
-            if (each.generation, each.leaf_index) == (generation, index)
+            leaf
+            for leaf in log.store.files.leaves
+            if (leaf.generation, leaf.leaf_index) == (generation, index)
         )
-        if all(log.payloads.has_file(file) for leaf in leaves for file in leaf.files):
+        files = [file for leaf in leaves for file in leaf.files]
+        is_late = generation < log.store.generation and index >= log.store.heads[generation].witnessed_size
+        if not is_late and all(map(log.payloads.has_file, files)):
             return  # A peer has regained the file during the wait for the draft.
         if not log.is_payload_lost(generation, index):
             draft.add_entry(PayloadLostEntry(time=draft.time_seconds, generation=generation, index=index))

@@ -6,7 +6,7 @@ from typing import Any
 
 from egressgate.api.erasure import ErasureProof
 from egressgate.api.shard import ChunkDeliveryReply, MirrorHead, Proposal
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
@@ -65,6 +65,22 @@ class MirrorLink:
     async def probe_mirror(self, chain: RosterChain) -> None:
         """Raise unless the mirror that `chain` names answers."""
         await self._replica.outbound.fetch_mirror_head(chain.roster.generation, chain)
+
+    async def fetch_entry(self, generation: int, index: int) -> bytes | None:
+        """Return the mirror's unverified entry `index`, if it has one."""
+        page = await self._replica.outbound.fetch_mirror_page(
+            self._replica.store.state.chain, generation, index
+        )
+        return page.leaves[0].entry if page.leaves else None
+
+    async def lacks_file(self, generation: int, index: int) -> bool:
+        """Return whether every replica of the mirror has answered that it lacks the file of leaf `index`."""
+        chain = self._replica.store.state.chain
+        try:
+            await self._replica.outbound.fetch_mirror_chunks(chain, generation, index, 0, range(1))
+        except NotFoundError:
+            return True
+        return False
 
     async def fetch_proposal(self) -> Proposal:
         return await self._replica.outbound.fetch_proposal()
