@@ -57,3 +57,8 @@ def test_operator_confirms_a_witness_move_that_restored_witnesses_deny() -> None
 
 def test_oracle_counts_a_lost_roster_of_the_model_log_that_no_checkpoint_covers() -> None:
     run_steps(10001770, parse_steps("backup a; interrupt@17; revoke-operator; restore a shard-0 model-log"))
+
+
+def test_lagging_model_log_follower_refuses_a_revoked_key_after_a_restore_of_the_shard() -> None:
+    steps = "close; rotate-auditor; restore empty gate witnesses shard-0; resume-change; use-revoked"
+    assert run_steps(14006611, parse_steps(steps)).counts["restores of shard-0"] == 1

@@ -30,7 +30,7 @@ from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import Note, verify_signatures
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
-from egressgate.transport.timing import STRAGGLER_SECONDS
+from egressgate.transport.timing import ROLLBACK_STRAGGLER_SECONDS, STRAGGLER_SECONDS
 
 # By origin and first epoch. The value is the links of one request, deflated with the link before them as the
 # dictionary, because every setting is in memory and links repeat most of their text.
@@ -175,9 +175,11 @@ class SiteRosters:
     async def confirm_branch(self, chain: RosterChain) -> int:
         """Like `_count_confirmed_links`, but also raise if the later links contradict the stored ones."""
         confirmed_count = await self._count_confirmed_links(chain)
-        if not self._mirrored_chains.is_answering(chain.enrolment.origin):
-            # The stored links are then the only source of a revocation, and a follower may lag behind them.
-            await self._log.catch_up_with_leader(STRAGGLER_SECONDS)
+        # If the shard is silent or restored, only the stored links show a revocation, and a follower may lag.
+        is_shard_answering = self._mirrored_chains.is_answering(chain.enrolment.origin)
+        await self._log.catch_up_with_leader(
+            ROLLBACK_STRAGGLER_SECONDS if is_shard_answering else STRAGGLER_SECONDS
+        )
         for known_chain in self._list_chains(chain.enrolment.origin):
             fork_epoch = find_fork_epoch(known_chain.notes, chain.notes)
             if fork_epoch is not None and fork_epoch >= confirmed_count:
