@@ -373,7 +373,13 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
     result = simulation.run_as("owner", *arguments)
     # The runbook permits the option in these two cases.
     may_skip = oracle.is_model_log_lost or not oracle.list_facts("move")
-    if may_skip and "retry when it answers, or pass --skip-model-log" in _get_advice(result):
+    # It also does if the model log refuses the read, because it knows a roster that every other party lost.
+    lacks_roster = (
+        "restore any newer archive" in _get_advice(result) and simulation.counts["restores of owner"]
+    )
+    if lacks_roster or (
+        may_skip and re.search("(it answers|newer archive), or pass --skip-model-log", _get_advice(result))
+    ):
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
     # The runbook's step for a shard that has started since the witnesses were lost.
     if not simulation.cluster.groups["witnesses-0"] and "may have missed a revocation" in str(result):

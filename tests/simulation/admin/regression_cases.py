@@ -275,4 +275,9 @@ REGRESSION_CASES = [
         "backup a; rotate-auditor; propose shard-1; accept; backup b2; restore a gate owner shard-0 "
         "witnesses; rotate-replicas 012; restore b2 gate",
     ),
+    (
+        66000376,
+        "propose shard-1; accept; backup b3; rotate-replicas 12; merge; "
+        "restore b3 gate witnesses shard-0 shard-1 owner",
+    ),
 ]

@@ -217,8 +217,9 @@ class OwnerSources:
                 self._claims = await self._evidence.fetch_claims(self._chain, timeout_seconds)
         except EgressGateError as error:
             self._is_read_refused = isinstance(error, AuthorizationError | VerificationError)
+            remedy = "restore any newer archive" if self._is_read_refused else "retry when it answers"
             return _build_model_log_failure(
-                "the model log has not shown whether a restore lost merged releases; retry when it answers, "
+                f"the model log has not shown whether a restore lost merged releases; {remedy}, "
                 f"or pass --skip-model-log. The gate can then noise those releases again: {error}",
                 is_skipped=is_skippable,
             )
