@@ -19,7 +19,6 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, is_payload_omitted, verify_payload_digest
 from egressgate.ledger.payload_file import PayloadFile, count_chunks
@@ -82,7 +81,6 @@ class ShardRequests(OutboundPaths):
         self._paths: dict[str, DeliveryPath] = collections.defaultdict(DeliveryPath)  # By `Mirror.shard`.
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.count_omitted_links: Callable[[], int] = lambda: 0  # Requests name these by their digest.
-        self.recovery_chain: RosterChain | None = None  # It replaces each branch that it may read.
 
     def open_mirror_connection(self, chunk_count: int = 0) -> None:
         """Prepare the connections for `chunk_count` chunks, at the two replicas that a delivery prefers.
@@ -140,19 +138,12 @@ class ShardRequests(OutboundPaths):
         return next(iter(answers.replies.values()))
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
-        message = shard.MirrorRequest(
-            roster_notes=self._select_read_chain(chain).notes, generation=generation
-        )
+        message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
         with self._record_refused_key(chain, mirror := get_mirror(chain)):
             return await self._call_mirror(shard.READ_MIRROR_HEAD, message, mirror)
 
-    def _select_read_chain(self, branch: RosterChain) -> RosterChain:
-        chain = self.recovery_chain
-        return chain if chain is not None and chain.may_read_branch(branch) else branch
-
     @contextlib.contextmanager
     def _record_refused_key(self, chain: RosterChain, mirror: Mirror) -> Iterator[None]:
-        chain = self._select_read_chain(chain)
         signing_key = self._select_request_key(chain, mirror.shard)
         try:
             yield
@@ -164,8 +155,7 @@ class ShardRequests(OutboundPaths):
         self, chain: RosterChain, generation: int, start: int, mirror: Mirror | None = None
     ) -> shard.MirrorPage:
         """Read from `mirror`, by default that of `chain`, which may be newer than a restored log's own."""
-        notes = self._select_read_chain(chain).notes
-        message = shard.MirrorReadRequest(roster_notes=notes, generation=generation, start=start)
+        message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
         return await self._call_mirror(shard.READ_MIRROR, message, mirror or get_mirror(chain))
 
     async def fetch_known_checkpoints(
@@ -200,19 +190,6 @@ class ShardRequests(OutboundPaths):
         if len(answers.replies) < majority:
             raise UnavailableError(f"no majority of {mirror.shard} answered: {answers.describe_errors()}")
         return list(answers.replies.values())
-
-    async def fetch_mirror_chain(
-        self, chain: RosterChain, mirror: Mirror, link_count: int | None = None
-    ) -> RosterChain:
-        """Return the first `link_count` links of `chain`, by default all, and the later ones of `mirror`.
-
-        Only a request with `roster_base` gets those.
-        """
-        notes = chain.notes[:link_count]
-        message = shard.MirrorReadRequest(roster_notes=notes, generation=0, start=MAX_COUNT)
-        call = functools.partial(self._send_mirror_request, chain, mirror, {"generation": 0})
-        page = await call_with_chain(call, shard.READ_MIRROR, message, len(notes), stores_links=False)
-        return verify_chain(notes + page.later_roster_notes)
 
     async def call_with_each_key(
         self, chain: RosterChain, mirror: Mirror, send_request: Callable[[], Awaitable[_Result]]
