@@ -89,7 +89,7 @@ In each pair, every party that can be reached has the same state, but the right 
 | A window is noised again | A release that no audit or merge saw, and then a restore of the gate, its shard and its witnesses | The same restore, without the release |
 | A withdrawn window is sent | A withdrawal, and then a restore of the gate, the shard, the witnesses and the archive. A gate does not read the model log | The same restore, without the withdrawal |
 | A higher budget is omitted | A raise and a release, and then a restore of the gate, the shard and the archive. The witnesses hold sizes and roots, whose entries nobody has | Releases in place of those entries |
-| A lost setting has no effect | The same with a lower limit. The archive's return vetoes, but the gate's or the shard's copy of an ended log is no longer read | The same |
+| A lost setting has no effect | The same with a lower limit. After a bounded forfeit, its return to the archive or the gate vetoes. Only the archive's then lowers a limit | The same |
 | A stop is undone | A stop without witnesses, and then a restore of disk snapshots. Only the owner's command can read the archive | A reboot of all replicas at the time of the snapshots |
 | An erased payload is sent | An erasure, and then a restore of the gate's snapshots, the shard and the witnesses | A reboot of all three at that time |
 | Another first roster is accepted | A thief of the first owner key, after the witnesses and the shard lost the log | The site's own first roster, when it joins |

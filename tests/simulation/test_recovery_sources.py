@@ -8,6 +8,7 @@ from egressgate.errors import NotFoundError
 from egressgate.witness.service import WitnessService
 from tests.simulation.admin import actions, healing
 from tests.simulation.admin import vendor_credentials as vendor_credentials  # It registers its steps.
+from tests.simulation.admin.budget_check import compute_rho_cap
 from tests.simulation.admin.fixed_sequences import run_check_after
 from tests.simulation.admin.lost_sources import run_admin_recovery_seed
 from tests.simulation.admin.schedule import run_steps
@@ -194,15 +195,21 @@ def test_recovery_counts_a_lost_budget_that_the_owner_states(simulation: Simulat
     check_lifetime_spend(simulation, compute_sent_rho(simulation))
 
 
-@run_check_after(
-    "backup a; budget 1 quarter; backup b; restore a gate shard-0 owner; recover; wait 5; restore b owner"
-)
-def test_command_that_returns_after_a_bounded_successor_needs_a_full_one(simulation: Simulation) -> None:
-    assert simulation.counts["bounded successors"] == 1
-    assert actions.recover_gate(simulation).output["successor"]["forfeited_until"]
-    assert actions.recover_gate(simulation).output["successor"] is None
-    policy = simulation.run_as("owner", "policy", "show").output
-    assert (policy["is_paused"], policy["budget"]["epsilon"]) == (True, "1")
+@pytest.mark.parametrize("holder", ["owner", "gate"])
+def test_command_that_returns_after_a_bounded_successor_needs_a_full_one(holder: str) -> None:
+    @run_check_after(
+        "backup a; budget 12 quarter; release 0; backup b; restore a gate shard-0 owner; recover"
+    )
+    def check_veto(simulation: Simulation) -> None:
+        assert simulation.counts["bounded successors"] == 1
+        actions.wait_seconds(simulation, "5")
+        actions.restore_backup(simulation, "b", holder)
+        assert actions.recover_gate(simulation).output["successor"]["forfeited_until"]
+        assert actions.recover_gate(simulation).output["successor"] is None
+        check_lifetime_spend(simulation, compute_rho_cap(12, 1e-6))
+        assert simulation.run_as("owner", "policy", "show").output["is_paused"]
+
+    check_veto()
 
 
 def test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation() -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from egressgate.api.recovery_facts import LogRelation, StatedHead
-from egressgate.api.witness import build_listed_head
+from egressgate.api.witness import build_listed_head, is_listed_head
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -29,6 +29,19 @@ def list_vetoing_heads(ledger: SiteLedger, heads: Iterable[StatedHead]) -> list[
         elif stated.relation is LogRelation.FORKED or head.size > paid_sizes.get(generation, -1):
             vetoes.append(stated)
     return vetoes
+
+
+def find_bounded_range(ledger: SiteLedger) -> range | None:
+    """Return the predecessor's entries that a forfeit with an amount took for releases.
+
+    A command among them voids that amount, so its source states a head just beyond this range.
+    """
+    if ledger.forfeit is None or ledger.forfeit.amount is None:
+        return None
+    generation = ledger.chain.roster.generation - 1
+    heads = (charge.head for charge in ledger.forfeit.branch_charges if charge.generation == generation)
+    proven_size = max((head.size for head in heads if not is_listed_head(head)), default=0)
+    return range(proven_size, map_final_heads(ledger.chain)[generation].size)
 
 
 def truncate_root(head: TreeHead) -> TreeHead:

@@ -407,6 +407,7 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
         oracle.withheld_windows |= {each["window"] for each in result.output.get("withheld_releases", ())}
         if result.output["successor"]:
             simulation.counts["successors"] += 1
+            oracle.record_successor()
             if result.output["successor"]["full_forfeit_reasons"] == []:
                 simulation.counts["bounded successors"] += 1
                 is_first = result.output["successor"]["origin"].endswith("/1")

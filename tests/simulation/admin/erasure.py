@@ -106,8 +106,6 @@ def check_erasures(simulation: Simulation) -> None:
         )
         require(is_kept, "erasure-lost", f"{selection} is not in {ranges}")
     days, expected_days = policy["retention_days"], oracle.list_possible_values("retention", None)
-    held_number = max((each.number for each in oracle.list_held_facts("retention", "gate")), default=-1)
-    expected_days += tuple(each.value for each in simulation.audited_retentions if each.number > held_number)
     require(days in expected_days or oracle.may_fork, "retention-lost", f"{days}")
     simulation.counts[f"final retentions of {days} days"] += days is not None
     if oracle.may_fork:

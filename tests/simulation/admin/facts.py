@@ -19,6 +19,8 @@ class Fact:
     former_holders: set[str] = field(default_factory=set)  # These lacked it after some restore.
     is_confirmed: bool = False
     is_void: bool = False  # At some time no party that enforces it held it, or a later command ended it.
+    # A successor started while neither the gate nor the archive held it, so its return changes no setting.
+    is_superseded: bool = False
 
     def confirm_holders(self, *holders: str) -> None:
         self.is_confirmed = True

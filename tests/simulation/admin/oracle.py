@@ -204,6 +204,11 @@ class Oracle(FactTable):
             if fact.is_held_by(*sources) or (fact.kind == "checkpoint" and fact.is_held_by("witnesses")):
                 fact.holders.add("gate")
 
+    def record_successor(self) -> None:
+        """The owner has signed the successor's whole policy."""
+        for fact in self.list_facts("budget", "lifetime-cap", "retention"):
+            fact.is_superseded |= not fact.is_held_by("gate", "owner")
+
     def record_loss(self) -> None:
         """Update what can still be enforced, after a restore or after the witnesses were abandoned."""
         for override in self.list_facts("override"):
@@ -299,7 +304,8 @@ class Oracle(FactTable):
         """Return the newest value that the gate is known to hold, and each that may have replaced it."""
         values = [first_value]
         for fact in self.list_facts(kind):
-            if fact.is_held_by("gate") and (kind != "budget" or self._has_period_ended(fact)):
+            is_in_force = fact.is_held_by("gate") and not fact.is_superseded
+            if is_in_force and (kind != "budget" or self._has_period_ended(fact)):
                 values.clear()
             if not fact.is_void:
                 values.append(fact.value)

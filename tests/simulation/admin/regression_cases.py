@@ -280,4 +280,8 @@ REGRESSION_CASES = [
         "propose shard-1; accept; backup b3; rotate-replicas 12; merge; "
         "restore b3 gate witnesses shard-0 shard-1 owner",
     ),
+    (
+        33000097,
+        "backup b0; budget 1 quarter; backup b2; restore b0 gate shard-0 owner; recover; restore b2 gate",
+    ),
 ]

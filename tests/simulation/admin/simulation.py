@@ -53,7 +53,6 @@ class Simulation:
         self.last_roster_change: tuple[object, ...] = ()  # The arguments of a command that can be resumed.
         self.has_skipped_shard = False
         self.proposal_sha256: str | None = None
-        self.audited_retentions: set[Fact] = set()  # A recovery can read them from the auditor's copy.
         self._open_submissions: dict[Fact, Submission] = {}  # Their releaser is running, or was killed.
         self.sent_checkpoints: set[bytes] = set()  # The texts that gates have sent to a running witness.
         self.checkpoints_before_restore: set[bytes] = set()  # `sent_checkpoints` at the gate's last restore.
@@ -132,8 +131,6 @@ class Simulation:
         description = f"`{' '.join(map(str, arguments))}` ended with {result}"
         self.world.trace_event(description)
         self.counts[f"commands with exit code {result.exit_code}"] += 1
-        if arguments[0] == "audit" and result.exit_code == 0:
-            self.audited_retentions.update(self.oracle.list_held_facts("retention", "gate"))
         error = result.output.get("error", {})
         require(result.exit_code != 70, "internal-error", description)
         require("--help shows the usage" not in error.get("message", ""), "usage-error", description)

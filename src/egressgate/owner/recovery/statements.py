@@ -15,8 +15,7 @@ from egressgate.api.recovery_facts import (
     SourceStatus,
     StatedHead,
 )
-from egressgate.api.recovery_heads import list_vetoing_heads, truncate_root
-from egressgate.api.witness import is_listed_head
+from egressgate.api.recovery_heads import find_bounded_range, list_vetoing_heads, truncate_root
 from egressgate.errors import AuthorizationError, EgressGateError, VerificationError
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.chain import RosterChain
@@ -143,11 +142,12 @@ class OwnerSources:
         for generation in range(self._chain.roster.generation + 1):
             acknowledged_heads = list(map(read_tree_head, archive.list_checkpoints(generation)))
             heads += await self._compare_heads(generation, acknowledged_heads)
-        if self._has_command_in_bounded_range():  # No declared end bounds the spend under an unknown policy.
-            end_size = map_final_heads(ledger.chain)[own_generation - 1].size
-            heads.append(
-                self._state_lost_head(own_generation - 1, TreeHead(end_size + 1, UNKNOWN_ROOT), end_size)
-            )
+        if (bounded := find_bounded_range(ledger)) is not None and any(
+            copy.acknowledgement and copy.acknowledgement.index >= bounded.start
+            for copy in archive.list_commands(own_generation - 1)
+        ):
+            head = TreeHead(bounded.stop + 1, UNKNOWN_ROOT)
+            heads.append(self._state_lost_head(own_generation - 1, head, bounded.start))
         if (generation := self._chain.roster.generation) > own_generation:
             heads.append(self._state_lost_head(generation, TreeHead(0, EMPTY_ROOT.hex()), shared_size=0))
         # A log has all of a bootstrap's commands or none.
@@ -162,18 +162,6 @@ class OwnerSources:
             heads=tuple(heads),
             commands=commands if self.diverged_sequence is None else LogRelation.FORKED,
             rosters=LogRelation.LONGER if has_lost_roster else LogRelation.PREFIX,
-        )
-
-    def _has_command_in_bounded_range(self) -> bool:
-        """Return whether the archive has a command among the entries that the forfeit took for releases."""
-        forfeit, generation = self._ledger.forfeit, self._ledger.chain.roster.generation - 1
-        if forfeit is None or forfeit.amount is None:
-            return False
-        heads = (charge.head for charge in forfeit.branch_charges if charge.generation == generation)
-        proven_size = max((head.size for head in heads if not is_listed_head(head)), default=0)
-        return any(
-            copy.acknowledgement and copy.acknowledgement.index >= proven_size
-            for copy in self._session.archive.list_commands(generation)
         )
 
     async def _read_auditor(self) -> SourceStatement:
