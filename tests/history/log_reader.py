@@ -88,6 +88,13 @@ def read_payload_copies(auditor_file: Path, index: int, timeout_seconds: float =
     return payload, _LogReader(auditor_file, timeout_seconds).read_mirror_file(0, index, len(payload))
 
 
+def read_replay_inputs(auditor_file: Path, timeout_seconds: float = 60) -> tuple[Leaves, list[bytes]]:
+    """Return the leaves of generation 0, and the encrypted replay record of each, which may be empty."""
+    reader = _LogReader(auditor_file, timeout_seconds)
+    size = parse_checkpoint(reader.wait_for_delivery()[1][0]["checkpoint"].decode()).size
+    return reader.read_gate_leaves(0, size), reader.read_replay_records(0, size)
+
+
 class _LogReader:
     def __init__(self, auditor_file: Path, timeout_seconds: float) -> None:
         self._config = config = tomllib.loads(auditor_file.read_text())
@@ -135,6 +142,13 @@ class _LogReader:
                     b"".join(self._call_gate("/v1/release-chunks", each)["data"] for each in requests)
                 )
         return files
+
+    def read_replay_records(self, generation: int, size: int) -> list[bytes]:
+        records = []
+        for start in range(0, size, 128):
+            request = {"generation": generation, "indexes": list(range(size)[start : start + 128])}
+            records += self._call_gate("/v1/replay-records", request)["records"]
+        return records
 
     def read_journals(self) -> list[Any]:
         records = []

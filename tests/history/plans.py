@@ -14,6 +14,8 @@ INTEGER_FORMATS = {"int8": "b", "int16": "h", "int64": "q"}
 class PlanQuery(msgspec.Struct):
     name: str
     clip_norm: float
+    column: str | None = None
+    where: dict[str, list[str | int | bool]] = {}
     categories: list[str | int | bool] | None = None
     dimension: int | None = None
     tensors: dict[str, list[int]] | None = None
@@ -57,6 +59,7 @@ class PlanQuery(msgspec.Struct):
 class Plan(msgspec.Struct):
     queries: list[PlanQuery]
     version: Literal[1, 2, 3] = 1
+    privacy_unit: str = ""
 
     def check_sizes(self) -> None:
         value_count = sum(query.value_count for query in self.queries)
