@@ -19,6 +19,7 @@ from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser import OutcomeWriter, ReleaseClient, compute_totals, release_outcomes, seal_outcomes
 from egressgate.releaser.stores.store import StoreOutageError
+from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.replay import replay_releases
 from tests.support.cluster import TODAY, run_cli, wait_until
 from tests.support.object_store import ENVIRONMENT, serve_object_store
@@ -258,6 +259,40 @@ def test_scheduled_day_is_replayed_with_the_rows_that_it_skipped(site, tmp_path)
     assert site.get_statuses(tmp_path, window) == IDENTICAL
     day.rename(tmp_path / str(TODAY))
     assert all("has other days" in row.reason for row in site.replay_days(tmp_path, window).releases)
+
+
+def test_scheduled_day_is_identical_although_the_gate_refused_one_query(create_cluster, tmp_path):
+    """Only `tasks` reads the row that makes C-1 ambiguous, and so removes that unit from `rejections`."""
+    site, window = (
+        ReplaySite(cluster := create_cluster(plan=PLAN), tmp_path),
+        TODAY - datetime.timedelta(days=1),
+    )
+    enable_replay(cluster, site.key_file)
+    cluster.run_as("owner", "policy", "withdraw", "--from", window, "--to", window, "--query", "tasks")
+    write_day(days := tmp_path / "days", window, [*ROWS, {"contract_id": "c-1", "verdict": "accepted"}])
+    with run_releaser(cluster, directory=str(days), catch_up_days=1) as releaser:
+        wait_until(lambda: releaser.list_messages(f"window {window} is logged"))
+    rows = site.replay_days(days, window, unit="C-1").releases
+    assert [(row.query, row.status, row.has_unit) for row in rows] == [
+        ("rejections", "identical", False),
+        ("adapter", "identical", True),
+    ]
+
+
+def test_key_that_is_logged_during_an_unsealed_reading_causes_no_accusation(site, tmp_path):
+    async def compute_totals_and_enable_replay(*arguments, **options):
+        totals = await compute_totals_in_thread(*arguments, **options)
+        enable_replay(site.cluster, site.key_file)
+        return totals
+
+    site.cluster.run_as("owner", "policy", "disable-replay")
+    path, window = write_csv(tmp_path / "a.csv"), site.choose_window()
+    with mock.patch("egressgate.releaser.client.compute_totals_in_thread", compute_totals_and_enable_replay):
+        site.release_day(path, window, query_names=["tasks"])
+    [row] = site.replay_days(write_csv(tmp_path / "b.csv", ROWS[2:]), window).releases
+    assert row.status == "other-input" and "replay was enabled while" in row.reason
+    [row] = site.replay_days(path, window).releases
+    assert row.status == "other-input" and "its bytes are the totals of these files" in row.reason
 
 
 def test_bad_arguments_are_refused(site, tmp_path):

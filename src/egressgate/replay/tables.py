@@ -16,7 +16,7 @@ import msgspec
 from egressgate.audit.reports.report import ReplayStatus
 from egressgate.errors import InputError
 from egressgate.ledger.entries import ReleaseEntry
-from egressgate.privacy.plan import Query
+from egressgate.privacy.plan import Query, decode_plan
 from egressgate.releaser.options import ReadOptions, SummedTables
 from egressgate.releaser.readings import KERNEL_VERSION, TableReading
 from egressgate.releaser.results import ReadTotals
@@ -38,6 +38,7 @@ from egressgate.replay.units import create_row_selector, encode_unit, has_summed
 
 _DAY_NAME_PATTERN = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
 _NO_INPUT_REASON = "its record names no input files, as after submit_totals"
+_UNHASHED_INPUT_REASON = "its record names no input files, because replay was enabled while they were read"
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +68,7 @@ class TableReplay:
         self, releases: Sequence[RecordedRelease], outcomes: Outcomes, unit: str | None
     ) -> list[Verdict]:
         """Raise RetryableStoreError for an outage of the store. Other unusable files are "other-input"."""
-        names = [release.query.name for release in releases]
+        names = self._list_read_queries(releases)
         try:
             with make_outages_retryable():
                 options = self._build_options()
@@ -82,16 +83,29 @@ class TableReplay:
         verdicts = [await asyncio.to_thread(self._judge_release, release, totals) for release in releases]
         if unit is None or all(verdict.status != "identical" for verdict in verdicts):
             return verdicts
-        names = [name for name in names if totals.diagnostics.queries[name].unit_count]
+        used_names = {name for name in names if totals.diagnostics.queries[name].unit_count}
         del totals
-        with make_outages_retryable():
-            used_names = await calls.close_if_cancelled(self._find_unit(unit, files, names, options))
+        if used_names:
+            with make_outages_retryable():
+                used_names &= set(
+                    await calls.close_if_cancelled(self._find_unit(unit, files, names, options))
+                )
         return [
             verdict._replace(has_unit=release.query.name in used_names)
             if verdict.status == "identical"
             else verdict
             for release, verdict in zip(releases, verdicts, strict=True)
         ]
+
+    @property
+    def _due_plan(self) -> bytes:
+        return encode_due_plan(self.encoded_plan, self.window) or self.encoded_plan
+
+    def _list_read_queries(self, releases: Sequence[RecordedRelease]) -> list[str]:
+        """`releaser serve` also reads queries that the gate refuses. Their rows can make a unit ambiguous."""
+        if self.reading and self.reading.settings.is_unattended:
+            return [query.name for query in decode_plan(self._due_plan).queries if query.table == self.table]
+        return [release.query.name for release in releases]
 
     def _build_options(self) -> ReadOptions:
         """Of the checks that only refuse a day, it keeps none that the record does not imply."""
@@ -157,7 +171,7 @@ class TableReplay:
         select_rows: RowSelector | None = None,
     ) -> ReadTotals:
         return await compute_totals_in_thread(
-            encode_due_plan(self.encoded_plan, self.window) or self.encoded_plan,
+            self._due_plan,
             files,
             names,
             options=options,
@@ -177,7 +191,8 @@ class TableReplay:
             return _explain_mismatch(recorded, actual)
         # 3. The release was made from them.
         if recorded is None or recorded.files_sha256 is None:
-            reason = f"its bytes are the totals of these files plus noise, but {_NO_INPUT_REASON}"
+            cause = _UNHASHED_INPUT_REASON if recorded else _NO_INPUT_REASON
+            reason = f"its bytes are the totals of these files plus noise, but {cause}"
             return Verdict("other-input", reason, is_conclusive=True)
         return Verdict("identical", is_conclusive=True)
 
@@ -185,23 +200,25 @@ class TableReplay:
         self, label: str, files: FileListing, names: list[str], options: ReadOptions
     ) -> list[str]:
         """Return those of the queries `names` to which the unit contributes."""
-        if not names or (unit := encode_unit(label, options)) is None:
+        if (unit := encode_unit(label, options)) is None:
             return []
         if options.is_summed(self.table):
             arguments = unit, self.table or "", files, options, self.inputs.read_unit_hash_key()
             return names if await asyncio.to_thread(has_summed_unit, *arguments) else []
         totals = await self._compute_totals(files, names, options, create_row_selector(unit))
-        return [name for name in names if totals.diagnostics.queries[name].used_row_count]
+        return [name for name in names if totals.diagnostics.queries[name].unit_count]
 
 
 def _explain_mismatch(recorded: TableReading | None, actual: TableReading) -> Verdict:
-    """Only the recorded register and kernel can show that a release is different."""
+    """Only the recorded files, register and kernel can show that a reading's release is different."""
+    if recorded and recorded.files_sha256 is None:
+        return Verdict("other-input", f"these files do not give its bytes, and {_UNHASHED_INPUT_REASON}")
     if recorded and recorded.register_sha256 != actual.register_sha256:
         return Verdict("other-input", "it used another unit_register; name that day's with --unit-register")
     if recorded and recorded.kernel_version != KERNEL_VERSION:
         reason = f"it used kernel {recorded.kernel_version}; replay it with the version that released it"
         return Verdict("other-input", reason)
     reason = "its bytes are not the totals of these files plus the recorded noise"
-    if recorded is None or recorded.files_sha256 is None:
+    if recorded is None:
         reason += f", and {_NO_INPUT_REASON}"
     return Verdict("different", reason, is_conclusive=True)
