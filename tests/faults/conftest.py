@@ -20,15 +20,24 @@ def has_files() -> bool:
 
 
 @pytest.fixture
-def create_scenario(tmp_path: Path, has_files: bool) -> Iterator[Callable[..., Scenario]]:
+def has_replay() -> bool:
+    """Whether a scenario's first site has a replay key, and ends with a replay. A module may override it."""
+    return False
+
+
+@pytest.fixture
+def create_scenario(tmp_path: Path, has_files: bool, has_replay: bool) -> Iterator[Callable[..., Scenario]]:
     with contextlib.ExitStack() as stack:
 
         def create(has_forwarders: bool = False, balancer_type: Any = None, **options: Any) -> Scenario:
             """Take the fields of `ClusterOptions`. The default is two sites, with the default budget."""
             defaults = {"site_count": 2, "plan": FILE_PLAN if has_files else LOAD_PLAN, "clock": START_TIME}
-            return Scenario(
+            scenario = Scenario(
                 tmp_path, ClusterOptions(**(defaults | options)), has_forwarders, stack, balancer_type
             )
+            if has_replay:
+                scenario.enable_replay()
+            return scenario
 
         yield create
 

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import datetime
 import functools
 import itertools
 import re
 import time
+from collections import defaultdict
 from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -22,6 +24,7 @@ from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.errors import EgressGateError
 from egressgate.provision.layout import VendorLayout
 from egressgate.releaser.reports import ReleaseReport
+from egressgate.replay import replay_releases
 from tests.faults.cluster import FaultyCluster
 from tests.faults.network import ForwardedNetwork
 from tests.history.background_loop import BackgroundLoop
@@ -36,6 +39,7 @@ from tests.load.proxy_setup import configure_proxies, start_proxy
 from tests.load.workload import FILE_PLAN, has_payload_files, mark_payload_files
 from tests.support.cluster import SITE, RunningCluster, wait_until
 from tests.support.machines import Balancer
+from tests.support.replay import enable_replay
 
 OTHER_SITE = "site-0001"
 GATE, SHARD, MODEL_LOG = f"{SITE}-gate", "shard-0", "model-log"
@@ -111,6 +115,12 @@ class Scenario:
         self._labels = (f"test-{index}" for index in itertools.count())
         self._load_tasks: list[asyncio.Task[None]] = []
         stack.callback(self.stop_load)
+        self.replay_key_file: Path | None = None
+        self.may_lack_replay_records = False  # A test sets it if it replaces every disk of the gate.
+
+    def enable_replay(self) -> None:
+        """`verify_history` then replays the first site, all of whose releases must follow this call."""
+        self.replay_key_file = enable_replay(self.cluster, self.cluster.directory / "replay.key")
 
     def start_load(
         self,
@@ -231,9 +241,28 @@ class Scenario:
             except EgressGateError as error:
                 if not (may_lack_inputs and ERASED_INPUT_TEXT in str(error)):
                     raise
+        if self.replay_key_file is not None:
+            self._check_replays(self.replay_key_file)
         self._check_stored_secrets()
         self._check_node_logs()
         return report
+
+    def _check_replays(self, key_file: Path) -> None:
+        """Each release is identical to exactly one of the two inputs, unless a refill has lost its record."""
+        statuses, config_file = (
+            defaultdict[tuple[int, int], list[str]](list),
+            self.cluster.get_config("auditor"),
+        )
+        for path in self.clients[SITE].inputs:
+            report = replay_releases(
+                config_file, path, datetime.date.min, datetime.date.max, key_file=key_file
+            )
+            for row in report.releases:
+                statuses[row.generation, row.index].append(row.status)
+        assert statuses
+        for position, pair in statuses.items():
+            is_lost = self.may_lack_replay_records and pair == ["no-record"] * 2
+            assert is_lost or sorted(pair) == ["identical", "other-input"], (position, pair)
 
     def _check_node_logs(self) -> None:
         """A restart must not hide a crash or a failed handler, unless an injected disk error caused it."""

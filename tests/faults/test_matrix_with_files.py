@@ -1,6 +1,6 @@
-"""The fault tests of outages and disks again, while releases and model versions have payload files."""
+"""The fault tests of outages and disks again, with payload files and with replay enabled."""
 
-# ruff: noqa: F401 - pytest collects the imported tests, and gives them this module's `has_files`.
+# ruff: noqa: F401 - pytest collects the imported tests, and gives them this module's fixtures.
 
 import pytest
 
@@ -22,4 +22,9 @@ from tests.faults.test_shard_paths import (
 
 @pytest.fixture
 def has_files() -> bool:
+    return True
+
+
+@pytest.fixture
+def has_replay() -> bool:
     return True

@@ -1,19 +1,15 @@
 """With replay enabled, faults cause no accusation, and no seed or record leaves the site."""
 
 import contextlib
-import datetime
-from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from egressgate.replay import replay_releases
 from tests.faults.scenario import Scenario
 from tests.faults.test_random_faults import FAULT_COUNT, FaultSchedule
 from tests.history.events import inflate_body
-from tests.support.cluster import SITE
-from tests.support.replay import enable_replay, fetch_seeds, list_encodings
+from tests.support.replay import fetch_seeds, list_encodings
 
 
 @pytest.fixture
@@ -39,7 +35,7 @@ def test_each_release_is_identical_to_the_input_that_won_it(
 
     scenario, traffic = create_scenario(has_forwarders=True, site_count=1), list[bytes]()
     cluster = scenario.cluster
-    key_file = enable_replay(cluster, tmp_path / "replay.key")
+    scenario.enable_replay()
     scenario.proxy.interceptors.append(record_request)
     scenario.start_load()
     scenario.require_progress()
@@ -47,17 +43,10 @@ def test_each_release_is_identical_to_the_input_that_won_it(
     for _ in range(FAULT_COUNT):
         schedule.inject_fault()
     schedule.heal_faults()
-    scenario.verify_history()
+    release_count = scenario.verify_history().counts["releases"]
 
-    statuses = defaultdict[int, list[str]](list)
-    for path in scenario.clients[SITE].inputs:
-        windows = datetime.date.min, datetime.date.max
-        for row in replay_releases(cluster.get_config("auditor"), path, *windows, key_file=key_file).releases:
-            statuses[row.index].append(row.status)
-    assert {tuple(sorted(pair)) for pair in statuses.values()} == {("identical", "other-input")}
-
-    seeds = fetch_seeds(cluster, key_file)
-    assert len(set(seeds.values())) == len(statuses)
+    seeds = fetch_seeds(cluster, scenario.replay_key_file)
+    assert len(set(seeds.values())) == release_count
     cluster.run_as("auditor", "audit", "--export", bundle := tmp_path / "bundle.jsonl", "--include-payloads")
     disks = {node: read_files(cluster.get_data_directory(node.name)) for node in cluster.nodes}
     outside = b"".join([*traffic, bundle.read_bytes(), *(disks[node] for node in disks if not node.site)])

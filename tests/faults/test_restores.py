@@ -13,10 +13,16 @@ from tests.support.roster_proof import assume_fresh_proof
 NEXT_QUARTER = datetime.datetime(2030, 4, 2, tzinfo=datetime.UTC)
 
 
+@pytest.fixture
+def has_replay() -> bool:
+    return True
+
+
 def restore_site(scenario: Scenario, disk: str, lost_batch: Batch) -> None:
     """Replace every gate disk, and require that the site halts instead of releasing `lost_batch` again."""
     cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
     cluster.replace_disks(disk, *members)
+    scenario.may_lack_replay_records = True
     cluster.start_nodes(members)
     scenario.release(lost_batch, status="pending", input_index=1)
     wait_until(lambda: any(cluster.get_metric(name, "is_halted") for name in members))
