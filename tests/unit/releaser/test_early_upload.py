@@ -14,8 +14,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from egressgate.api.gate import RELEASE
-from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS
+from egressgate.api.gate import RELEASE, TotalsUpload
+from egressgate.api.gate_files import PREPARE_RELEASE, UPLOAD_TOTALS, PreparationRequest
 from egressgate.api.log import Empty
 from egressgate.api.path_check import CHECK_PATHS
 from egressgate.api.stop import STOP
@@ -255,5 +255,20 @@ def test_prepared_totals_serve_only_a_submission_of_the_same_totals() -> None:
         with pytest.raises(InputError, match="do not have the size that the plan fixes"):
             day_before = WINDOW - datetime.timedelta(days=1)
             await client.prepare_totals(plan, {"update": prepared["update"][8:]}, day_before, 10)
+
+    run_chunked_scenario(scenario)
+
+
+def test_window_in_the_year_9999_is_not_prepared() -> None:
+    async def scenario(site: ClientSite) -> None:
+        request = PreparationRequest(
+            window=datetime.date.max,
+            plan_sha256=(await site.fetch_ledger()).get_schedule().plan_sha256,
+            upload=TotalsUpload(reading_id=bytes(16), sizes_bytes={"update": 8 * DIMENSION}),
+            lead_seconds=10,
+        )
+        assert not (await site.call_gate("releaser", PREPARE_RELEASE, request)).needs_totals
+        request = msgspec.structs.replace(request, window=WINDOW)
+        assert (await site.call_gate("releaser", PREPARE_RELEASE, request)).needs_totals
 
     run_chunked_scenario(scenario)

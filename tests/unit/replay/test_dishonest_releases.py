@@ -191,6 +191,18 @@ def test_scheduled_day_is_identical_whenever_replay_was_enabled(tmp_path, monkey
     assert run_site(run_schedule).replay_releases(tmp_path) == dict.fromkeys(QUERIES, "identical")
 
 
+def test_record_is_for_the_key_that_replaced_another_after_the_early_upload(tmp_path, monkeypatch):
+    async def run_schedule(site: ClientSite) -> None:
+        await site.submit_action(SetReplayKey(public_key=bytes(PrivateKey(bytes(32)).public_key).hex()))
+        async with run_scheduler(site, tmp_path) as times:
+            await sleep_until(site, SEND_TIME - 10)
+            await site.submit_action(ENABLE_REPLAY)
+        assert len(times[UPLOAD_TOTALS.path]) == 1
+
+    monkeypatch.setattr("tests.unit.releaser.test_early_upload.write_day", write_day)
+    assert run_site(run_schedule).replay_releases(tmp_path) == dict.fromkeys(QUERIES, "identical")
+
+
 def test_new_leader_serves_the_records_and_a_retry_keeps_them(tmp_path):
     async def release_and_fail_over(site: ClientSite) -> None:
         await release_day(tmp_path / "days", site)
