@@ -24,6 +24,22 @@
 An unsealed file needs SHA-256, which adds 22% to the CPU time of 2 million rows in Parquet. A faster hash would give one day two digests, before and after its sealing, and would no longer identify the files against a dishonest releaser.
 Hashing after the pass took that release from 0.83 to 1.33 s. Beside the pass, it takes 0.95 s against 0.94.
 
+The target of 5% is therefore missed for an unsealed day. OpenSSL hashes 1.47 GB/s on this processor, with its SHA instructions, and the digest must cover the columns that the pass skips. A sealed day pays the same without a key.
+
+A replay of 100 gradients takes 1.6 times the wall time of their reading and noise, against a target of 1.5. The excess is the audit that precedes it, which does not grow with the day.
+On a busy machine, that audit took 0.25 s, and the rest 0.45 s against 0.40. With 400 gradients, the whole replay took 1.47 s against 1.33. The reading cannot overlap the audit, because its plan and settings come from the verified entries.
+
+## An independent test
+
+An independent tester (a model) wrote `tests/history/replay.py` from the protocol alone. Its first run gave the logged bytes of a count, a histogram, a sum that overflows, and vectors of up to three noise blocks.
+The tester then found three wrong answers, which are fixed:
+
+| Case | Answer | Cause |
+| --- | --- | --- |
+| The gate refused one query of a scheduled day with similar labels | `different` | The replay read only the released queries, and a row that no read query's filter passes makes no unit ambiguous. Comparing each query alone with the whole plan, on 454 random tables, showed a difference only for the filtered query |
+| Replay was enabled while an unsealed day was read, and other files were named | `different` | The record names no files, and was judged like that of `submit_totals` |
+| `--unit` for a unit that was dropped as ambiguous | Used | Its rows count as used before the unit is dropped |
+
 ## Wrong guesses
 
 - A test expected a sigma that is 1% too small to change a single count. With one seed, both sigmas mostly accept the same first proposal, and those bytes are the honest ones. It shows the real limit: a leader can try seeds until a small release has little noise.
