@@ -128,14 +128,21 @@ def _list_stored_entries(simulation: Simulation) -> list[bytes]:
 def _list_expected_digests(
     simulation: Simulation, stored_entries: list[bytes], logged_releases: list[Fact]
 ) -> set[str]:
-    """An ended generation is final: the gate sends none that it has named, and moves none that it lacks."""
-    oracle, gates = simulation.oracle, simulation.cluster.list_hosts("gate")
+    """An ended generation is final: the gate sends none that it has named, and moves only witnessed ones."""
+    oracle, logs = simulation.oracle, [host.program.log for host in simulation.cluster.list_hosts("gate")]
+    witnessed_entries = {
+        log.store.read_leaf(generation, index)[0].entry
+        for log in logs
+        if log.is_loaded
+        for generation, head in enumerate(log.store.heads)
+        for index in range(head.witnessed_size)
+    }
     may_stay_behind = simulation.counts["successors"] and oracle.list_facts("move")
     digests = {
         json.loads(entry)["payload_sha256"]
         for entry in stored_entries
         if not may_stay_behind
-        or (_has_entry(gates, entry) and json.loads(entry)["window"] not in oracle.withheld_windows)
+        or (entry in witnessed_entries and json.loads(entry)["window"] not in oracle.withheld_windows)
     }
     return digests.union(
         *(

@@ -284,4 +284,9 @@ REGRESSION_CASES = [
         33000097,
         "backup b0; budget 1 quarter; backup b2; restore b0 gate shard-0 owner; recover; restore b2 gate",
     ),
+    (
+        66100660,
+        "propose shard-1; down witnesses; release 1; backup b1; up witnesses; wait 1; down witnesses 12; "
+        "accept; restore b1 gate",
+    ),
 ]
