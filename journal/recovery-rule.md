@@ -80,6 +80,9 @@ After the fixes, a one-off run of 6,095 generated histories (15,229 recoveries, 
 | The question | Ask inside the operation | It would use up the timeout, and hold the archive's lock | The operation returns the cost, and runs again. A different cost is a new question |
 | A detached signature | Decide again on its return | The statement changes at midnight | The archive keeps the decision's time while the declared end is the same |
 
+The source did not shrink. The aim was 2,000 lines fewer. The switch deleted 940 net, but the decision, its cost, the gate's facts and the dry run had added about 1,450.
+What went is the merging of sources and the charging of late branches. What stayed is the choice between roster branches, and the search for a lost move.
+
 ## Outside the fault model
 
 In each pair, every party that can be reached has the same state, but the right answers differ. The second answer is what the product gives.
