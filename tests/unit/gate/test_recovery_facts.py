@@ -22,7 +22,7 @@ from egressgate.api.recovery_facts import (
 )
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.api.shard import DELIVER
-from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import ActivateFormat, ApprovePlan, Resume, build_opening_commands
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
@@ -35,6 +35,7 @@ from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE, WEEKLY_PLAN_TOML
 from tests.support.successor import build_start
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_owner_recovery import kill_hosts, restore_hosts, start_hosts
 from tests.unit.gate.test_standard_witnesses import list_log_keys, start_witnesses
 
 NO_RESTORE = PendingRestore(restore_id=None)
@@ -123,14 +124,8 @@ async def test_end_that_grows_before_the_witnesses_have_the_successor_halts_the_
     await site.release_window(0)
     late_backups = [host.drive.take_backup() for host in site.witnesses]
 
-    def restore_witnesses(backups) -> None:
-        for host, backup in zip(site.witnesses, backups, strict=True):
-            host.restore_backup(backup)
-        for host in site.witnesses:
-            host.start_process()
-
     # The witnesses see the later night only after the gate has last read them for its successor.
-    restore_witnesses(early_backups)
+    restore_hosts(site.witnesses, early_backups)
     await site.restore_gates(gate_backups)
     for host in site.shards:
         host.start_process()
@@ -140,7 +135,7 @@ async def test_end_that_grows_before_the_witnesses_have_the_successor_halts_the_
 
     async def grow_after_last_check(_state) -> None:
         if late_restores:
-            restore_witnesses(late_restores.pop())
+            restore_hosts(site.witnesses, late_restores.pop())
 
     log.refiller.discard_abandoned_successor = grow_after_last_check
     await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, await fetch_facts(site), end))
@@ -152,26 +147,46 @@ async def test_end_that_grows_before_the_witnesses_have_the_successor_halts_the_
 
 
 @simulate_site(log_format=4)
+async def test_start_reports_a_conflict_if_the_witnesses_abandon_the_successor(site):
+    gate_backups, witness_backups = [host.drive.take_backup() for host in site.gates], []
+    kill_hosts(site.shards)
+    for age_days in (1, 0):
+        await site.release_window(age_days)
+        witness_backups.append([host.drive.take_backup() for host in site.witnesses])
+    restore_hosts(site.witnesses, witness_backups[0])
+    await site.restore_gates(gate_backups)
+    start_hosts(site.shards)
+    end, log = (await site.refill_log()).last_witnessed, site.find_leader().program.log
+    start_generation = log.start_generation
+
+    async def start_after_growth(draft) -> None:
+        restore_hosts(site.witnesses, witness_backups[1])
+        await asyncio.sleep(2)
+        await start_generation(draft)
+
+    log.start_generation = start_after_growth
+    with pytest.raises(ConflictError, match="the witnesses have abandoned the successor"):
+        await site.call_gate(
+            "owner", gate.START_SUCCESSOR, sign_successor(site, await fetch_facts(site), end)
+        )
+    assert log.store.generation == 0
+
+
+@simulate_site(log_format=4)
 async def test_other_branch_of_the_witnesses_is_a_fork_after_the_shared_size(site):
     hosts, shared_size = site.gates + site.witnesses, (await site.fetch_ledger()).size
     for host in site.shards:
         host.kill_process()
 
-    def restore_hosts(backups) -> None:
-        for host, backup in zip(hosts, backups, strict=True):
-            host.restore_backup(backup)
-        for host in hosts:
-            host.start_process()
-
     first_backups = [host.drive.take_backup() for host in hosts]
     await site.release_window(0)
     await site.release_window(1)
     other_backups = [host.drive.take_backup() for host in hosts]
-    restore_hosts(first_backups)
+    restore_hosts(hosts, first_backups)
     for host in site.shards:
         host.start_process()
     await site.release_window(2, wait_seconds=10)
-    restore_hosts([host.drive.take_backup() for host in site.gates] + other_backups[len(site.gates) :])
+    restore_hosts(hosts, [host.drive.take_backup() for host in site.gates] + other_backups[len(site.gates) :])
     await site.refill_log()
     facts = await fetch_facts(site)
     assert list_vetoes(facts) == {(0, shared_size + 4, LogRelation.FORKED)}

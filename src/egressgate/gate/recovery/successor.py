@@ -64,7 +64,7 @@ async def read_predecessor(log: GateLog, query: PredecessorQuery) -> Predecessor
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
     """Commit the genesis entry and every command of `bootstrap` in one record."""
     await log.confirm_leadership()
-    if log.store.state.roster_notes[: len(bootstrap.roster_notes)] != bootstrap.roster_notes:
+    if not _has_started(log, bootstrap):
         draft = Draft(SiteLedger())
         entries = [CommandEntry(time=0, command=note) for note, _ in bootstrap.commands]
         with refuse_invalid_entry():
@@ -89,11 +89,23 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
         await log.start_generation(draft)
     # The log needs nothing more from its owner. The wait only lets the command report a delay's cause.
     with log.refiller.limit_lost_witness_calls():
-        is_open = await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS)
+        is_open = await log.wait_as_leader(
+            lambda: not (_has_started(log, bootstrap) and log.store.state.needs_period(0)),
+            CALL_TIMEOUT_SECONDS,
+        )
+    if not _has_started(log, bootstrap):
+        raise ConflictError(
+            "the witnesses have abandoned the successor, because the ended log has grown; "
+            "run `egressgate gate recover` again"
+        )
     if not is_open:
         reason = log.delay_reason or "the witnesses have not answered yet"
         raise UnavailableError(f"the successor log has started, but its first period is not open: {reason}")
-    return await log.acknowledge_leaf(0)
+    return await log.acknowledge_leaf(0)  # It raises if the generation changes during its wait.
+
+
+def _has_started(log: GateLog, bootstrap: Bootstrap) -> bool:
+    return log.store.state.roster_notes[: len(bootstrap.roster_notes)] == bootstrap.roster_notes
 
 
 def _verify_inheritance(
