@@ -23,7 +23,13 @@ from egressgate.api.recovery_facts import (
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.api.shard import DELIVER
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.ledger.commands import ActivateFormat, ApprovePlan, Resume, build_opening_commands
+from egressgate.ledger.commands import (
+    ActivateFormat,
+    ApprovePlan,
+    BranchCharge,
+    Resume,
+    build_opening_commands,
+)
 from egressgate.ledger.log_state import compute_payload_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.owner.recovery.cost import build_bounded_forfeit
@@ -59,7 +65,10 @@ def sign_successor(
     roster = replace(chain.roster, generation=1, log_key=log_key.encode(), **fields)
     if is_bounded:
         lost_count, time_seconds = end.size - facts.ledger.size, facts.time_seconds or facts.ledger.time
-        start = replace(start, forfeit=build_bounded_forfeit(facts.ledger, 0, lost_count, time_seconds))
+        forfeit = build_bounded_forfeit(facts.ledger, 0, lost_count, time_seconds)
+        proven_head = TreeHead(facts.ledger.size, facts.ledger.build_checkpoint().root.hex())
+        charges = (BranchCharge(generation=0, head=proven_head, rho=0),)
+        start = replace(start, forfeit=replace(forfeit, branch_charges=charges))
     unsigned = build_opening_commands(log_key.name, [ActivateFormat(format=log_format), start])
     notes = [command.sign_note(site.keys.owner_key) for command in unsigned]
     return Bootstrap(
