@@ -44,7 +44,7 @@ from egressgate.provision.layout import Address, NodeSettings, VendorLayout, rep
 from egressgate.tlog import ed25519
 
 MAX_CONCURRENT_SETUP_COUNT = 4
-THROTTLE_PERIOD_SECONDS = 0.02
+THROTTLE_PERIOD_SECONDS = 0.1  # As that of a container's CPU limit.
 SETTLING_SECONDS = 2.0  # After a round, for the last witness of each site, and for the servers' saves.
 # By role: its name in the output, and the counter of its main operation.
 _ROLES = {"aggregator": ("shard", "deliveries"), "witness": ("witness", "cosignatures")}
