@@ -17,7 +17,7 @@ from egressgate.ledger.payload_file import PayloadFile, compute_chunk_digests
 from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.gaussian import generate_seed
-from egressgate.privacy.noise import Sampler, add_noise, bind_seed
+from egressgate.privacy.noise import Sampler, add_noise, batch_opendp_calls, bind_seed
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, decode_plan
 from egressgate.privacy.replay_record import ReplayRecord, encrypt_record
 
@@ -169,9 +169,13 @@ class PayloadBuilder:
         inline_charges = {query: draw.charge for query, draw in draws.items() if query not in uploaded}
 
         def noise_inline_totals() -> dict[str, memoryview]:
+            unseeded = {query: charge for query, charge in inline_charges.items() if not draws[query].seed}
+            shapes = [(charge.value_count, charge.grid_sigma) for charge in unseeded.values()]
+            samplers = {query: draw.sampler for query, draw in draws.items()}
+            samplers |= dict.fromkeys(unseeded, batch_opendp_calls(self._sampler, shapes))
             return {
                 query: memoryview(
-                    add_noise(draws[query].sampler, totals[query], charge.grid_sigma, charge.encoding)
+                    add_noise(samplers[query], totals[query], charge.grid_sigma, charge.encoding)
                 )
                 for query, charge in inline_charges.items()
             }

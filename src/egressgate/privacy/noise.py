@@ -6,7 +6,8 @@ numpy, so only processes that draw noise should import this module.
 """
 
 import functools
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -121,6 +122,34 @@ def create_automatic_source(value_count: int, grid_sigma: int) -> NoiseSource:
     """Choose by the payload's own size, so that no other query of a request changes its sampler."""
     is_narrow = value_count <= MAX_NARROW_VALUE_COUNT
     return (create_opendp_source if is_narrow else create_seeded_source)(value_count, grid_sigma)
+
+
+def batch_opendp_calls(sampler: Sampler, shapes: Iterable[tuple[int, int]]) -> Sampler:
+    """Return `sampler` for one thread's payloads of `shapes`, which are value counts and grid sigmas.
+
+    A call of OpenDP costs as much as ten values. Values are independent, so narrow payloads with equal sigma
+    get disjoint slices of one call.
+    """
+    if sampler not in (create_automatic_source, create_opendp_source):
+        return sampler
+    value_counts, unused_noise = Counter[int](), dict[int, Noise]()  # Both are by grid sigma.
+    for value_count, grid_sigma in shapes:
+        value_counts[grid_sigma] += value_count if value_count <= MAX_NARROW_VALUE_COUNT else 0
+
+    def fill_block(grid_sigma: int, _index: int, output: Noise) -> None:
+        if value_count := value_counts.pop(grid_sigma, 0):
+            unused_noise[grid_sigma] = np.empty(value_count, np.int64)
+            create_opendp_source(value_count, grid_sigma)(0, unused_noise[grid_sigma])
+        if len(noise := unused_noise.pop(grid_sigma, output[:0])) < len(output):
+            raise ValueError(f"shapes has no further {len(output)} values of grid sigma {grid_sigma}")
+        output[:], unused_noise[grid_sigma] = noise[: len(output)], noise[len(output) :]
+        noise[: len(output)] = 0
+
+    def create_source(value_count: int, grid_sigma: int) -> NoiseSource:
+        is_narrow = value_count <= MAX_NARROW_VALUE_COUNT
+        return functools.partial(fill_block, grid_sigma) if is_narrow else sampler(value_count, grid_sigma)
+
+    return create_source
 
 
 @functools.lru_cache(maxsize=1024)
