@@ -200,3 +200,21 @@ On two cores, the longest release or audit then took 3.3 s, in one run. At a loa
 
 A merge has no promised limit. One with a faulty shard replica was delayed by up to 4.3 s, because the operator and the model log each find the fault.
 With files, a test repeats a merge that exits with 75 because its only new releases wait for their files, as the manual tells an operator to. A shard's refill causes that.
+
+## With ingest workers
+
+0.7.0 ran all 22 rows on emulated hosts, with 20 sites, 80 ms and one turn, on a machine with a load average of about 50. Every night was delivered, and the history checker found no violation.
+Fault-free nights took 0.59 s at the median and up to 1.12 s, so this run checks no target. No fault added over 1 s, except the vendor's reboot at the peak, with 3.5 s.
+
+| All workers of one replica are | Seconds added: before the night | At its peak | In the next night |
+| --- | --- | --- | --- |
+| Killed | +0.20 | +0.79 | +0.03 |
+| Paused | +0.66 | +0.77 | +0.67 |
+| Running for a quarter of the time | -0.11 | +0.32 | +0.16 |
+
+`emulated_hosts/load-check` runs the load check with payload files, six sites and erasures during uploads. Its power loss kills a machine's nodes, and removes their runtime directories and SQLite's write-ahead logs. Other unsynced writes survive, unlike in `tests/faults`.
+
+| Run | Worker faults: killed, paused, slow | Power losses | Releases | Longest wait with healthy quorums, s | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 180 s | 10, 4, 2 | 1 | Not kept | 4.1 | 23, all of one scheduled site's days of the previous quarter, for which the benchmark's budget had no spare runs |
+| 180 s, with spare runs | 2, 8, 6 | 6 | 6,161 | 4.9 | 0. Only the final merge finished, at a load average of up to 190 |

@@ -103,3 +103,56 @@ Two of a file's five rounds between replicas could go, for an estimated 5%, but 
 
 **The small release** waited 0.3 to 0.5 s for its `/v1/deliver`, in the state process's queue behind 340 nights of the same size class. Its witnesses answered within 0.06 s.
 Bodies under 4 KiB now have their own queue. Beside 200 sites, the slowest release took 0.19 and 0.20 s, against 0.39 and 0.24. It still waits for each busy process's current batch, on two replicas.
+
+## A fourth round: the fixed cost of a release
+
+3,400 sites are bound by the state processes and the witnesses. The table has the event loop's CPU time in all three state processes, with an object store, from a sampler that weights by thread CPU time.
+Before is a night of 500 sites, and after one of 850 on four cores, both on a busy machine. A site makes 10,200 function calls in the three.
+
+| Share of the event loop, % | Before | After |
+| --- | --- | --- |
+| Replay of 40 entries on each replica | 14 | 18 |
+| Seven signature checks and four signatures | 9 | 11 |
+| Creating and renaming the manifest | 11 | 2.5 |
+| Building the two heads, with their rounds and receipts | 8 | 5 |
+| Appending, syncing and saving the log | 9 | 10 |
+| Everything else, of which no function has 2.5 | 49 | 53 |
+
+These are `vendor_load night --rank 8 --sites 340`, with four variants at once on eight cores each of one quiet machine, and a store that discards. Cells have the ms for a site in three runs.
+
+| Change | With a store: event loops | All threads of the state processes | On disks: all threads |
+| --- | --- | --- | --- |
+| None | 11.5, 13.6, 11.5 | 13.6, 15.7, 13.3 | 14.3, 14.0, 14.4 |
+| A manifest is written in one job of a thread | 10.8, 10.8, 9.3 | 14.3, 14.7, 12.4 | |
+| And a delivery whose file is still to come repeats the last receipt, without a round; fewer `stat` calls and name hashes | 9.8, 10.1, 8.0 | 13.5, 14.4, 11.5 | 13.6, 13.8, 13.5 |
+
+So the event loop, which limits one shard, needs a quarter less with a store. The total falls by only 7%, and by 4% on disks. The skipped round rests on the delivered size, which every vote already counts.
+Files of 16 MB reached 83 to 91 MB for each CPU second. Files of 1 MB reached 35 to 41, against 35 to 41 before, while the four vendors shared one disk and all cores. **The target of 50 is still missed.**
+
+**What stands in the way.** The workers take 15 ms of a site's 29. TLS is 51% of that: three receptions and two transmissions. No copy that Python can remove is over 3% of it.
+
+| Tried, and not kept | Result |
+| --- | --- |
+| The manifest's system calls in one C function, without the GIL | No gain beyond the noise |
+| Batches of 10 and 4 ms for 30 | The small release's slowest delivery fell from 0.29-0.34 s to 0.18-0.21 and 0.15-0.17 s, on a busy machine. With 8 ms on the quiet machine, its shared disk hid any gain |
+| Queueing the requests for grants | The same disk hid any gain |
+
+**The small release still misses 0.1 s.** Its slowest took 0.11 to 0.22 s with a store, and 0.08 to 0.12 s beside files of 16 MB. In a trace on a busy machine, the first release waited 0.11 to 0.15 s at the witnesses, behind 340 requests that look like its own.
+Its delivery then needs about six iterations of two event loops, and each took 20 to 40 ms, because about a hundred uploads have a step in each.
+
+## The small night and the demo against 0.6.0
+
+Three alternating runs on a quiet machine. The nights omit each run's first.
+
+| Benchmark | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| `vendor_load night --sites 340`: p99, s | 0.47 to 0.63 | 0.49 to 0.67 |
+| `fleet_night --sites 40`: p99, s | 0.40 to 0.53 | 0.47 to 0.57 |
+| Its gate leaders' CPU s | 1.60 to 1.87 | 2.17 to 2.43 |
+| `egressgate demo`, s | 8.9 to 9.6 | 9.7 to 12.0 |
+
+The leaders' loss was in their noise thread. Each narrow query had its own call of OpenDP, which costs 0.17 ms before its first value, while 0.6.0 made one for each sigma. That is restored.
+Eight leaders then took 0.51 s a night against 0.49 s for 0.6.0, side by side on a busy machine, and 0.67 against 0.51 before. The quiet runs were not repeated.
+The demo now also decides on a candidate and replays a release. Its steps were not timed apart, so a loss in the others is not excluded.
+
+With eight shards, 24 sites of 16 million values offered 1.06 and 1.05 copies on their uplinks, with headers (`adapter_night --sites 24 --shards 8 --rank 120 --contracts 3`).
