@@ -197,6 +197,7 @@ Each bug that was found in or after 0.3.0 has its own `bugs/NAME.md`: how it sho
 - [fleet-night](fleet-night.md): Making the fleet night faster
 - [memory-limit](memory-limit.md): The releaser's memory limit
 - [releaser-kernel](releaser-kernel.md): A native kernel for the releaser
+- [starved-shard](starved-shard.md): A shard that is short of CPU time
 - [fault-matrix](fault-matrix.md): The fault matrix
 - [scale](scale.md): Ten times the sites
 - [small-files](small-files.md): Many small files, and text

@@ -218,3 +218,4 @@ Fault-free nights took 0.59 s at the median and up to 1.12 s, so this run checks
 | --- | --- | --- | --- | --- | --- |
 | 180 s | 10, 4, 2 | 1 | Not kept | 4.1 | 23, all of one scheduled site's days of the previous quarter, for which the benchmark's budget had no spare runs |
 | 180 s, with spare runs | 2, 8, 6 | 6 | 6,161 | 4.9 | 0. Only the final merge finished, at a load average of up to 190 |
+| 150 s, later code | 2, 4, 1 | 1 | 5,922 | **9.7** | 14: [12 stalls](open-leads.md#left-open-by-the-work-on-070), an injector that found no foreign disk, and a `model verify` of 5,791 releases that outlasted its 15 s |

@@ -129,7 +129,7 @@ These are `vendor_load night --rank 8 --sites 340`, with four variants at once o
 So the event loop, which limits one shard, needs a quarter less with a store. The total falls by only 7%, and by 4% on disks. The skipped round rests on the delivered size, which every vote already counts.
 Files of 16 MB reached 83 to 91 MB for each CPU second. Files of 1 MB reached 35 to 41, against 35 to 41 before, while the four vendors shared one disk and all cores. **The target of 50 is still missed.**
 
-**What stands in the way.** The workers take 15 ms of a site's 29. TLS is 51% of that: three receptions and two transmissions. No copy that Python can remove is over 3% of it.
+**What stands in the way.** The workers take 15 ms of a site's 29. TLS is about half of that: three receptions and two transmissions. No copy that Python can remove is over 3% of it.
 
 | Tried, and not kept | Result |
 | --- | --- |

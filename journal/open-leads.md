@@ -27,6 +27,8 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Part | Lead |
 | --- | --- |
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. Three more runs had none: the longest wait was 2.9 s with one driver and proxy process for all sites, and 1.2 and 1.6 s with one for each. So that process is the probable cause |
+| Load check | One of three runs on emulated hosts, at a load average of 80, stalled one site's releases for 8.1 to 9.7 s and another's for 6.0 s. The first began just after three of the vendor's nodes had moved, during forgotten connections and a pair of broken paths, and ended with that pair. It was not traced. In that run and another, no merge finished within its 20 s during the faults |
+| Starvation | A shard at [a fiftieth of its speed](starved-shard.md#what-remains) collapses. On one shared core, a `releaser serve` whose days were all held back once stopped logging, and ignored SIGTERM for 60 s. 36 further such processes and 11,000 readings of those days did not repeat it |
 | Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Beside other traffic, two of seven uploads took three times the median. After a route's round trip has grown, an open connection is [up to four times as slow](upload-pacing.md#an-independent-test) as plain TCP. BBR's outdated least round trip probably explains both. No night has confirmed [the spread of the gates over the replicas](bugs/fleet_converges_on_fastest_host.md). One merge took 20 s while a shard replica refused its peers' connections |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. |
 | Gate | OpenDP's variable time is now part of the latency that the vendor sees. A follower that became leader after six abandoned wide uploads peaked at 313 MiB, and at 434 MiB with five concurrent days. With `send_time = 00:00:00` at a period's start, a release was charged to the period before |

@@ -1,6 +1,6 @@
 # A shard that is short of CPU time
 
-**Problem.** A whole cluster once collapsed on one core, and [its proxies](starved-proxies.md) were the cause. That load ran three more times on one core of a busy machine, and once before: every final audit was proven.
+**Problem.** A whole cluster once collapsed on one core, and [its proxies](starved-proxies.md) were the cause. On one core of a busy machine, that load's final audits and merge now succeed.
 But it never overloads the vendor. Does a starved shard slow its senders, or make them repeat work?
 
 **Method.** `python -m benchmarks.vendor_load night --rank 8 --sites 250 --slow-replica-count 3 --slow-replica-share 0.05` runs every process of all three replicas for 5 ms in each 100, like a container's CPU limit.

@@ -182,6 +182,8 @@ class _Injector:
     def inject_fault(self, fault: Fault) -> None:
         """Skip the nodes that still have an earlier fault of the process. A group's loss waits for them."""
         nodes, locked_nodes = [node for node in fault.nodes if node in self._node_locks], []
+        if fault.kind == "foreign-disk":  # After a move, a small machine may have no disk to copy.
+            nodes = list(filter(self._list_foreign_nodes, nodes))
         if fault.kind not in (*CLIENT_PATH_ACTIONS, *AVOIDABLE_KINDS):
             nodes = locked_nodes = [n for n in nodes if self._node_locks[n].acquire(fault.is_group_loss)]
         if not nodes:
@@ -264,10 +266,13 @@ class _Injector:
             return
         source = backup if kind == "old-disk" else None
         if kind == "foreign-disk":
-            others = [n for n in self.cluster.nodes if not may_lose_disk(n) and (n.group or n) != node.group]
+            others = self._list_foreign_nodes(node)
             source = self._get_disk(random.choice([n for n in others if n.role == node.role] or others))
             data.rename(self._get_disk(node, "own"))
         self._copy_disk(source, data)
+
+    def _list_foreign_nodes(self, node: Node) -> list[Node]:
+        return [n for n in self.cluster.nodes if not may_lose_disk(n) and (n.group or n) != node.group]
 
     def _require_refusals(self, nodes: Sequence[Node]) -> None:
         """Each node must refuse its foreign disk, and then gets its own back."""
