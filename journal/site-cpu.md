@@ -28,7 +28,7 @@ CPU milliseconds of one release from `perf`, on a busy machine with AVX-512 that
 
 1. **A manual release streams its summed part.** It checks the manifest's digest first, and then reads and verifies each block as it uploads it. A forged or changed block ends the upload with `InputError`, and nothing is charged.
    [That had been rejected](release-pipeline.md#fewer-new-pages), because `releaser serve` must find damage before its fixed upload time. It still holds the blocks, as does any release from an object store.
-2. **Streamed totals keep their stored size,** usually three bytes for each value and not five. The fixed size hides magnitudes from a vendor that times the release, but a manual release's time already includes the reading of that same size.
+2. **Streamed totals kept their stored size,** usually three bytes for each value and not five. This was [removed again](#the-stored-size-shows-one-unit), and the tables below still include it.
 3. **A push waits until it is half full.** It had left with the first chunk, in 178 requests to each follower. Full requests were tried first, and left a last chunk for the followers to pull.
 4. **A TLS client encrypts 128 KiB in one call,** not one record. OpenSSL's buffer keeps that size, so servers, which have thousands of connections, do not.
 5. **An AVX2 kernel decides eight proposals at once.** The quiet machine's leader took 0.6 s more than the busy one's. So does the busy one's without AVX-512, because the compiler's own AVX2 code is slow.
@@ -48,6 +48,16 @@ CPU milliseconds of one release from `perf`, on a busy machine with AVX-512 that
 Equal runs differ by 15% in the leader's time, so only the releaser's and the followers' columns are beyond the noise. Change 1 alone gains little there, because a new page is cheap on that machine.
 On the busy machine, clearing pages fell from 360 ms to 30 in the releaser. In a loop, change 4 takes 0.07 s for 126 MB, against 0.085.
 Change 5 was timed on the busy machine, with AVX-512 disabled in the sampler, in three alternating runs of two releases. The leader took 2.10-2.51 CPU seconds without it, and 1.77-1.97 with it.
+
+## The stored size shows one unit
+
+**Wrong guess:** that a manual release's time shows the stored size anyway, through its reading. The reading precedes the first request that the vendor sees. The upload lies between two, the roster proof and the cosignatures.
+
+An independent tester (a model) released 12 million values over 500 Mbit/s to the gate. One further unit, with one large value in each block, made the totals 48 MB instead of 36.
+The time from the proof to the last range rose from 1.25-1.30 s to 1.43-1.91 s, in three runs of each. Every upload therefore has five bytes for each value again, which costs the releaser 0.15 CPU seconds and no measurable time.
+`releaser serve` never streamed, and was not affected.
+
+The streaming itself remains. Its thread reads and hashes the stored bytes during the upload, at about 1 ms for each MB, which the vendor can see only where that thread is slower than the link and the leader. That was not measured.
 
 ## What stands in the way
 

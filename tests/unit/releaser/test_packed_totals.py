@@ -100,15 +100,17 @@ def test_upload_of_packed_and_plain_queries_has_their_concatenation(needs_digest
         dict(zip("abcd", [small, *packed, small], strict=True)), needs_digest=needs_digest
     )
     assert received == expected
-    assert is_streamed or min(value_sizes) >= MIN_PACKED_VALUE_BYTES
+    assert min(value_sizes) >= MIN_PACKED_VALUE_BYTES
     assert not needs_digest or digests == [hashlib.sha256(expected).hexdigest()]
 
 
-def test_only_streamed_totals_keep_their_stored_value_size():
-    wide, small = create_totals([20, 20, 20]), bytes(24)
+@pytest.mark.parametrize("bit_count", [3, 20, 28])
+def test_upload_of_streamed_totals_has_one_size_for_all_magnitudes_of_a_few_units(bit_count):
+    """The witnesses see the roster proof just before the upload, and the entry just after it."""
+    wide, small = create_totals([bit_count] * 3), bytes(24)
     received, value_sizes, _ = upload_totals({"a": small, "b": pack_totals(wide, is_streamed=True)})
     assert received == small + wide
-    assert value_sizes[0] == MIN_PACKED_VALUE_BYTES and set(value_sizes[1:]) == {3}
+    assert set(value_sizes) == {MIN_PACKED_VALUE_BYTES}
 
 
 @pytest.mark.parametrize("offset", [1, -1])

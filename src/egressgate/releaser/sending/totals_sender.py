@@ -29,7 +29,6 @@ from egressgate.transport.transfer_window import TotalsWindow
 MAX_UNCHUNKED_BYTES = CHUNK_SIZE_BYTES
 # The vendor can time an upload. Only a total of over 512 clip norms needs more bytes than this, and its
 # released value shows that anyway. Fewer would reveal magnitudes below the noise.
-# Streamed totals keep their stored size, which the time of their reading has shown already.
 MIN_PACKED_VALUE_BYTES = 5
 _MAX_RANGE_BYTES = MAX_TOTALS_RANGE_CHUNK_COUNT * CHUNK_SIZE_BYTES
 
@@ -136,9 +135,7 @@ class TotalsSender:
             if upload.sha256 or not size_bytes or size_bytes % VALUE_SIZE_BYTES:
                 data, value_size_bytes = unpack_segments(segments, buffer), None
             else:
-                is_streamed = all(_is_streamed(totals) for totals, _ in self._locate_chunks(chunks))
-                min_size_bytes = 1 if is_streamed else MIN_PACKED_VALUE_BYTES
-                data, value_size_bytes = _pack_segments(segments, min_size_bytes, unpacking_buffer, buffer)
+                data, value_size_bytes = _pack_segments(segments, unpacking_buffer, buffer)
             return TotalsChunks(
                 reading_id=upload.reading_id,
                 size_bytes=content.size_bytes,
@@ -167,31 +164,23 @@ class TotalsSender:
         finally:
             reader.shutdown(wait=False, cancel_futures=True)
 
-    def _locate_chunks(self, chunks: range) -> Iterator[tuple[QueryTotals, range]]:
-        """Yield each query's totals that `chunks` of their concatenation overlap, with its own offsets."""
+    def _read_segments(self, chunks: range) -> Iterator[PackedValues]:
+        """Yield the values of each query's totals that `chunks` of their concatenation overlap."""
         start, end = chunks.start * CHUNK_SIZE_BYTES, chunks.stop * CHUNK_SIZE_BYTES
         for totals in self._totals.values():
-            if offsets := range(len(totals))[max(start, 0) : max(end, 0)]:
-                yield totals, offsets
-            start, end = start - len(totals), end - len(totals)
-
-    def _read_segments(self, chunks: range) -> Iterator[PackedValues]:
-        for totals, offsets in self._locate_chunks(chunks):
+            offsets = range(len(totals))[max(start, 0) : max(end, 0)]
             if isinstance(totals, PackedTotals):
                 yield from totals.read_range(offsets.start, offsets.stop)
-            else:
+            elif offsets:
                 yield PackedValues(memoryview(totals)[offsets.start : offsets.stop], VALUE_SIZE_BYTES)
+            start, end = start - len(totals), end - len(totals)
 
 
 def _pack_segments(
-    segments: list[PackedValues], min_size_bytes: int, unpacking_buffer: memoryview, output: memoryview
+    segments: list[PackedValues], unpacking_buffer: memoryview, output: memoryview
 ) -> PackedValues:
-    """Return the concatenated values, each in at least `min_size_bytes`. The result may be in `output`."""
-    first = segments[0]
-    has_one_size = all(segment.value_size_bytes == first.value_size_bytes for segment in segments)
-    if has_one_size and min_size_bytes <= first.value_size_bytes < VALUE_SIZE_BYTES:
-        return first._replace(data=memoryview(b"".join(segment.data for segment in segments)))
-    is_unpacked = len(segments) == 1 and first.value_size_bytes == VALUE_SIZE_BYTES
-    values = first.data if is_unpacked else unpack_segments(segments, unpacking_buffer)
-    value_size_bytes = pack_values(values, output, min_size_bytes)
+    """Return the concatenated values in `output`, each in at least `MIN_PACKED_VALUE_BYTES`."""
+    is_unpacked = len(segments) == 1 and segments[0].value_size_bytes == VALUE_SIZE_BYTES
+    values = segments[0].data if is_unpacked else unpack_segments(segments, unpacking_buffer)
+    value_size_bytes = pack_values(values, output, MIN_PACKED_VALUE_BYTES)
     return PackedValues(output[: len(values) // VALUE_SIZE_BYTES * value_size_bytes], value_size_bytes)
