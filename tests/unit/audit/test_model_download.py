@@ -17,7 +17,7 @@ from egressgate.api.model_log import (
 from egressgate.api.payloads import Chunks
 from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.peers import Peers
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import AuthorizationError, InputError, UnavailableError
 from egressgate.ledger.payload_file import describe_payload
 from egressgate.limits import CHUNK_SIZE_BYTES, MAX_RANGE_CHUNK_COUNT
 from egressgate.transport.call_history import Candidate
@@ -112,3 +112,16 @@ def test_pull_outlasts_an_overload_of_several_request_timeouts() -> None:
             raise UnavailableError("no reply")
 
     assert download_model(time_out_at_first) == MODEL
+
+
+def test_revocation_ends_a_pull_at_its_first_refusal() -> None:
+    refusal_times = []
+
+    async def refuse_second_half(chunks: range) -> None:
+        if chunks.stop > FILE.chunk_count // 2:
+            refusal_times.append(asyncio.get_running_loop().time())
+            raise AuthorizationError("site/auditor is not a current key of site")
+
+    with pytest.raises(UnavailableError, match="is not a current key"):
+        download_model(refuse_second_half)
+    assert refusal_times[-1] == refusal_times[0]

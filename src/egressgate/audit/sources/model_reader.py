@@ -20,7 +20,14 @@ from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.site_calls import call_as_site
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.errors import EgressGateError, UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import (
+    ActionNeededError,
+    AuthorizationError,
+    EgressGateError,
+    UnavailableError,
+    UpgradeNeededError,
+    VerificationError,
+)
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
@@ -183,6 +190,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                 raise UnavailableError(
                     f"chunks {chunks.start} to {chunks.stop} did not arrive within {range_seconds} s"
                 ) from None
+            except UnavailableError as error:
+                if isinstance(error.__cause__, AuthorizationError):  # The key was revoked meanwhile.
+                    raise ActionNeededError(str(error)) from error
+                raise
             file.verify_chunks(chunks.start, data)
             content.seek(file.locate_chunks(chunks).start)
             progress.add_bytes(content.write(data))
