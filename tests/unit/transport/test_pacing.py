@@ -1,6 +1,7 @@
 """The kernel paces the large bodies of distant connections."""
 
 import asyncio
+import random
 import socket
 from pathlib import Path
 from unittest import mock
@@ -244,3 +245,22 @@ def test_random_loss_of_one_percent_beside_jitter_does_not_limit_a_slow_start() 
         state = build_state(10 * index * 1448, 0.05)._replace(retransmitted_bytes=index // 10 * 1448)
         limit.record_state(state, index * PACING_INTERVAL_SECONDS)
     assert limit.bytes_per_second == sockets.UNLIMITED_BYTES_PER_SECOND
+
+
+@pytest.mark.parametrize(
+    "lost_fraction",
+    [
+        0.005,
+        pytest.param(0.03, marks=pytest.mark.xfail(strict=True, reason="it takes the jitter for a queue")),
+    ],
+)
+def test_random_loss_beside_jitter_does_not_limit_a_large_upload(lost_fraction: float) -> None:
+    """One of four connections has 2.5 MB/s without any queue, and round trips that vary by 80 ms."""
+    (limit := upload_pacer.PacingLimit()).start_request(0, is_short_upload=False)
+    generator, packet_count, packet_bytes, lost_count = random.Random(0), 86, 1448, 0
+    for index in range(100):
+        state = build_state(index * packet_count * packet_bytes, generator.uniform(0, 0.08))
+        state = state._replace(retransmitted_bytes=lost_count * packet_bytes)
+        limit.record_state(state, index * PACING_INTERVAL_SECONDS)
+        assert limit.bytes_per_second >= packet_count * packet_bytes / PACING_INTERVAL_SECONDS
+        lost_count += sum(generator.random() < lost_fraction for _ in range(packet_count))
