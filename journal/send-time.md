@@ -47,3 +47,9 @@ Warming the connections with padding would save the slow start, and was rejected
 
 **Decision.** While a release is unfinished, the releaser asks `/v1/file-progress` every 5 s how long ago a follower or the shard last took chunks. The default timeout runs from then, and a terminal shows the share.
 The extension is at most 2.3 hours, the time of the largest payload at 20 kB/s.
+
+An independent tester (a model) found both directions wrong:
+
+- A shard that accepted chunks and lost them kept the command waiting for those 2.3 hours. Only eight copies of a file now count as progress, as in the transfer itself.
+- After a fall from 300 to 1 Mbit/s, the remembered window's first ranges needed over 60 s, and the command ended during a healthy upload. The moving bytes of a range now count once it is 30 s old.
+  A refused range shrinks the window, so a proxy that refuses bodies cannot repeat that.

@@ -8,7 +8,7 @@ from egressgate.gate.periods import GateLog
 
 async def read_file_progress(log: GateLog) -> FileProgress:
     log.require_leadership()
-    if (advance := log.payloads.sent_files.last_advance) is None:
+    if (advance := log.payloads.sent_files.read_last_advance()) is None:
         return FileProgress(idle_seconds=None, sent_bytes=0, size_bytes=0)
     idle_seconds = asyncio.get_running_loop().time() - advance.time
     return FileProgress(

@@ -187,7 +187,7 @@ class PeerFiles:
             return b""
         self.served_range_count += 1
         if store and data:
-            store.sent_files.record_advance(request.file, request.end)
+            store.sent_files.record_advance(request.file, len(chunks), request.end)
         return data
 
     async def _copy_range(

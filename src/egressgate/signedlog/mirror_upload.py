@@ -65,10 +65,12 @@ async def upload_missing_files(
         chunk_range = ChunkRange(
             generation, index, file_index, chunks.start, data, file.get_chunk_digests(chunks)
         )
-        reply = await log.get_mirror().send_chunks(mirror, chunk_range, route)
+        with log.payloads.sent_files.watch_range(file, chunks, route):
+            reply = await log.get_mirror().send_chunks(mirror, chunk_range, route)
         later_head = reply.head or later_head
         if chunks and chunks.start not in reply.indexes:
-            log.payloads.sent_files.record_advance(file, max(0, file.chunk_count - len(reply.indexes)))
+            sent_chunk_count = max(0, file.chunk_count - len(reply.indexes))
+            log.payloads.sent_files.record_advance(file, len(chunks), sent_chunk_count)
         return reply.indexes
 
     # A replica of 0.6.0 would journal a longer range as a relay, and serve that record to an auditor of

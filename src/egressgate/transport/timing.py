@@ -36,6 +36,8 @@ MAX_DOWNLOAD_SECONDS = 900.0
 PULL_PROBE_INTERVAL_SECONDS = 1.0
 # The default timeout of a command or an API call, which outlasts such a burst.
 DEFAULT_TIMEOUT_SECONDS = MAX_CALL_SECONDS
+# After this time, the moving bytes of an upload's range count as progress of a waiting release.
+MIN_LONG_RANGE_SECONDS = DEFAULT_TIMEOUT_SECONDS / 2
 # A client that waits for a state checks it this often. A longer interval would show in a command's time.
 POLL_INTERVAL_SECONDS = 0.1
 # After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
