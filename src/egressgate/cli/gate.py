@@ -40,7 +40,7 @@ _REASON_TEXTS = {
     FullForfeitReason.STANDARD_QUORUM: "standard witnesses alone form a quorum",
     FullForfeitReason.BEYOND_DECLARED_END: "an ended log has entries that its successor did not count",
     FullForfeitReason.LOST_COMMAND: "the log has lost a command",
-    FullForfeitReason.LOST_ROSTER: "the log has lost a roster",
+    FullForfeitReason.LOST_ROSTER: "the log has lost a roster change",
     FullForfeitReason.STALE_ARCHIVE: "the owner's archive lacks a command",
     FullForfeitReason.UNPROVEN_POLICY: "no witness proves the policy of the lost entries",
     FullForfeitReason.PENDING_CHANGE: "a change was pending at a period's end",

@@ -289,4 +289,5 @@ REGRESSION_CASES = [
         "propose shard-1; down witnesses; release 1; backup b1; up witnesses; wait 1; down witnesses 12; "
         "accept; restore b1 gate",
     ),
+    (66101185, "deploy delete-retired-keys; backup b2; rotate-log; restore b2 gate"),
 ]

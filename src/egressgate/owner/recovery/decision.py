@@ -187,7 +187,9 @@ def _find_full_forfeit_reasons(
         FullForfeitReason.BEYOND_DECLARED_END: any(veto.generation < generation for veto in vetoes),
         FullForfeitReason.LOST_COMMAND: LogRelation.LONGER in commands or facts.lacks_registered_withdrawal,
         FullForfeitReason.LOST_ROSTER: (
-            LogRelation.LONGER in rosters or any(veto.generation > generation for veto in vetoes)
+            LogRelation.LONGER in rosters
+            or any(veto.generation > generation for veto in vetoes)
+            or ledger.outgoing_epoch is not None  # The handover is lost, and its keys may be deleted.
         ),
         FullForfeitReason.STALE_ARCHIVE: facts.is_archive_stale,
         FullForfeitReason.UNPROVEN_POLICY: (
