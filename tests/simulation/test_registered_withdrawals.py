@@ -61,3 +61,13 @@ def test_recovery_waits_for_the_registered_withdrawals_unless_skipped(simulation
 def test_gate_sends_no_withdrawn_window_before_its_recovery(simulation: Simulation) -> None:
     exit_code = actions.release_window(simulation, "0").exit_code
     require_promise(exit_code != 0, "a withdrawn window was delivered")
+
+
+@pytest.mark.parametrize(("holders", "command_count"), [("gate shard-0", 0), ("gate shard-0 owner", 1)])
+def test_successor_lists_only_an_erasure_that_it_does_not_repeat(holders: str, command_count: int) -> None:
+    @run_check_after(f"release 2; backup a; erase 2 0; restore a {holders}")
+    def check_commands(simulation: Simulation) -> None:
+        output = actions.recover_gate(simulation).output
+        assert output["successor"] and len(output.get("lost_withdrawals", ())) == command_count
+
+    check_commands()

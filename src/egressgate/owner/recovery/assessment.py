@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
+from egressgate.api.merge_state import format_withdrawal_command, is_covered
 from egressgate.api.recovery_facts import (
     READ_RECOVERY_FACTS,
     FactsQuery,
@@ -20,7 +21,7 @@ from egressgate.api.recovery_facts import (
 from egressgate.api.successor import GET_PREDECESSOR, PredecessorQuery
 from egressgate.errors import ConflictError, NotFoundError, UpgradeNeededError
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.commands import Action, SetBudget
+from egressgate.ledger.commands import Action, SetBudget, Withdraw
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS, TreeHead
 from egressgate.owner.archive import Archive
 from egressgate.owner.files import read_json_file, write_json_file
@@ -35,7 +36,7 @@ from egressgate.owner.recovery.evidence import Evidence
 from egressgate.owner.recovery.facts import RecoveryFacts
 from egressgate.owner.recovery.result import Successor
 from egressgate.owner.recovery.statements import OwnerSources
-from egressgate.owner.recovery.successor import get_shared_command_position
+from egressgate.owner.recovery.successor import SuccessorDraft, get_shared_command_position
 from egressgate.owner.session import LogSession
 from egressgate.owner.supersession import ReplaceKey, refuse_new_key
 
@@ -64,9 +65,17 @@ class SourceAssessment:
     facts: GateFacts
     cause: str  # Why a successor would be needed.
     diverged_sequence: int | None  # From it, the gate has other commands than the archive.
-    lost_withdrawals: tuple[str, ...]
+    lost_withdrawals: tuple[Withdraw, ...]
     lacks_witnesses: bool
     refillable_count: int  # In a dry run, the entries that a refill would copy.
+
+    def list_repeat_commands(self, draft: SuccessorDraft | None = None) -> tuple[str, ...]:
+        """Return the command that repeats each of `lost_withdrawals`, unless `draft` covers it."""
+        repeated = [action for action, _ in (draft.actions if draft else ()) if isinstance(action, Withdraw)]
+        uncovered = (
+            withdrawal for withdrawal in self.lost_withdrawals if not is_covered(withdrawal, repeated)
+        )
+        return tuple(dict.fromkeys(map(format_withdrawal_command, uncovered)))
 
     def describe_wait(self) -> str | None:
         return self.decision.reason if isinstance(self.decision, WaitDecision) else None

@@ -73,7 +73,7 @@ async def recover_log(
 async def preview_recovery(session: LogSession, settings: RecoverySettings, evidence: Evidence) -> Recovery:
     """Return what `recover_log` would report, and change nothing."""
     assessment = await assess_sources(session, settings, evidence)
-    successor = None
+    successor = draft = None
     if isinstance(decision := assessment.decision, BoundedSuccessor | FullSuccessor):
         draft = draft_successor(session.archive, assessment.facts, decision, assessment.diverged_sequence)
         successor = describe_successor(assessment, decision, draft)
@@ -82,7 +82,7 @@ async def preview_recovery(session: LogSession, settings: RecoverySettings, evid
         successor=successor,
         is_preview=True,
         is_stopped=isinstance(decision, ContinueDecision) and decision.is_stopped,
-        lost_withdrawals=assessment.lost_withdrawals,
+        lost_withdrawals=assessment.list_repeat_commands(draft),
         unfinished_reason=assessment.describe_wait(),
     )
 
@@ -110,7 +110,6 @@ class _RecoveryRun:
 
         # 2. Any source can veto continuation.
         assessment = await assess_sources(session, settings, self.evidence, refill)
-        self.update_result(lost_withdrawals=assessment.lost_withdrawals or self.result.lost_withdrawals)
         if not isinstance(decision := assessment.decision, BoundedSuccessor | FullSuccessor):
             await self._finish_recovery(assessment)
             return True
@@ -119,6 +118,7 @@ class _RecoveryRun:
         #    still extend its predecessor, so the gate refuses a resume until a later attempt has finished.
         draft = draft_successor(session.archive, assessment.facts, decision, assessment.diverged_sequence)
         successor = describe_successor(assessment, decision, draft)
+        self.update_result(lost_withdrawals=assessment.list_repeat_commands(draft))
         if not settings.accepts_successor(successor):
             self.update_result(successor=successor, is_preview=True)
             return True
@@ -146,6 +146,7 @@ class _RecoveryRun:
         session, is_stopped = self.session, self.result.is_stopped
         if assessment.lost_withdrawals:  # Only the vendor vouches for them, so the owner repeats them.
             await submit_stop(session)
+            self.update_result(lost_withdrawals=assessment.list_repeat_commands())
         # The refill may have copied back the resume that ended the pause which the gate showed at first.
         is_stopped = is_stopped or await restore_stop_before_refill(session)
         # The pending stop is read first, because the gate may log it at any time.

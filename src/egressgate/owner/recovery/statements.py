@@ -5,7 +5,7 @@ import datetime
 from collections.abc import Callable, Collection, Sequence
 
 from egressgate.api import gate
-from egressgate.api.merge_state import format_withdrawal_command, is_covered
+from egressgate.api.merge_state import is_covered
 from egressgate.api.recovery_facts import (
     GateFacts,
     LogRelation,
@@ -19,7 +19,7 @@ from egressgate.api.recovery_heads import find_bounded_range, list_vetoing_heads
 from egressgate.errors import AuthorizationError, EgressGateError, VerificationError
 from egressgate.ledger.abandoned_branches import map_final_heads
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Action
+from egressgate.ledger.commands import Action, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -112,18 +112,17 @@ class OwnerSources:
                 )
         return (*statements, model_log)
 
-    def list_lost_withdrawals(self, facts: GateFacts) -> tuple[str, ...]:
-        """Return the command that repeats each withdrawal which the model log has, and the gate lacks."""
+    def list_lost_withdrawals(self, facts: GateFacts) -> tuple[Withdraw, ...]:
+        """Return each withdrawal that the model log has, and the gate lacks."""
         ledger = facts.ledger
         if ledger.is_closed or (ledger.chain.roster.generation and ledger.closed_through is None):
             return ()
-        commands = (
-            format_withdrawal_command(withdrawal)
+        return tuple(
+            withdrawal
             for withdrawal in self._claims.withdrawals
             if (withdrawal.last_window or datetime.date.max) > (ledger.closed_through or datetime.date.min)
             and not is_covered(withdrawal, facts.withdrawals)
         )
-        return tuple(dict.fromkeys(commands))
 
     def _is_corroborated(self, claim: StatedHead, other_heads: Sequence[StatedHead]) -> bool:
         return any(
