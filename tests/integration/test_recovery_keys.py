@@ -95,3 +95,14 @@ def test_owner_fetches_a_lost_key_rotation_from_the_model_log(cluster, tmp_path)
     assert owner.archive.read_chain().roster.owner_key != owner_key
     assert owner.recover_gate().successor is not None
     assert owner.archive.read_chain().roster.owner_key == owner_key
+
+
+def test_recovery_needs_only_the_outbound_authority_of_the_auditor_directory(cluster, tmp_path):
+    auditor_directory = cluster.get_config("auditor").with_suffix("")
+    moved_directory = auditor_directory.rename(tmp_path / "moved-auditor")
+    message = cluster.run_as("owner", "gate", "recover", expected_exit_code=75)["error"]["message"]
+    assert "and the outbound ca_file that it names" in message
+
+    auditor_directory.mkdir()
+    shutil.copy(moved_directory / "outbound-ca.pem", auditor_directory)
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is None

@@ -99,7 +99,8 @@ def _describe_unread_model_log(error: EgressGateError, *, has_route: bool) -> st
     remedy = (
         "retry when it answers"
         if has_route
-        else f"put {AUDITOR_CONFIG_FILE_NAME}, which has its address, beside the owner's configuration file"
+        else f"put {AUDITOR_CONFIG_FILE_NAME}, which has its address, and the outbound ca_file that it names "
+        "beside the owner's configuration file"
     )
     return (
         f"the model log has not shown whether a restore lost a move to another shard; {remedy}, or pass "
