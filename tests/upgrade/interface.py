@@ -100,7 +100,9 @@ cluster down --dir . -
 EXPECTED_DIFFERENCES = {
     r"/metrics/site-0000-gate-0/reserved_noise_values: ": "The gate draws no noise in advance",
     r"/metrics/site-0000-gate-0/is_stop_enabled: ": "It was undocumented, and every replica can now stop",
-    r"/interface/commands/release/--timeout: .*default=None$": "The default 60 s now exclude any progress",
+    r"/interface/commands/release/--timeout: (.*default=)60.0 became \1None$": (
+        "The default 60 s now exclude any progress"
+    ),
 }
 INPUT_FILES = {
     "plan.toml": PLAN,

@@ -13,11 +13,13 @@ from egressgate.authorization.read_calls import AUTHORIZE_PULL, SignedRead, Sign
 from egressgate.authorization.worker_reads import SignedReadHandler
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.payload_file import describe_payload
+from egressgate.ledger.roster import Mirror
 from egressgate.modellog.mirrored_chains import MirroredChains
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.signed import SIGNER_HEADER
 from tests.simulation.runtime.loop import run_simulation
-from tests.support.site_log import SiteLogBuilder, derive_key
+from tests.support.site_log import SHARD_KEY, VENDOR_KEY, SiteLogBuilder, derive_key
+from tests.unit.aggregator.vendor import change_enrolment
 
 MODEL = b"model"
 REQUEST_COUNT = 16
@@ -129,3 +131,24 @@ def test_reader_after_a_revocation_does_not_share_a_query_from_before_it() -> No
         return chain
 
     assert run_simulation(revoke_during_query()).notes == log.ledger.chain.notes != presented.notes
+
+
+@pytest.mark.parametrize("is_answering_batch", [False, True])
+def test_one_lagging_replica_cannot_hide_a_revocation(is_answering_batch: bool) -> None:
+    """The other replicas answer later, and without `is_answering_batch` only a query for one log."""
+    urls = tuple(f"https://shard-0-{index}.example" for index in range(3))
+    mirror = Mirror("shard-0", SHARD_KEY.verifier.encode(), urls)
+    presented = (log := change_enrolment(SiteLogBuilder(), VENDOR_KEY, mirror=mirror)).ledger.chain
+    log.append_roster(auditor_keys=(derive_key("successor").verifier.encode(),))
+
+    async def send_request(url: str, request: Request, _timeout_seconds: float) -> Response:
+        is_lagging = url == urls[0]
+        await asyncio.sleep(0 if is_lagging else LATENCY_SECONDS)
+        notes = (presented if is_lagging else log.ledger.chain).notes
+        reply = KnownCheckpoints(roster_notes=notes, checkpoints=[])
+        if request.path != READ_KNOWN_CHECKPOINTS.path:
+            reply = KnownCheckpointsBatch(replies=[reply if is_lagging or is_answering_batch else None])
+        return Response(200, msgspec.msgpack.encode(reply), {})
+
+    mirrored = MirroredChains(mock.Mock(http=mock.Mock(send_request=send_request), random=random.Random(0)))
+    assert run_simulation(mirrored.check_chain(presented)).notes == log.ledger.chain.notes
