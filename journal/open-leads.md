@@ -30,6 +30,8 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Load check | One of three runs on emulated hosts, at a load average of 80, stalled one site's releases for 8.1 to 9.7 s and another's for 6.0 s. The first began just after three of the vendor's nodes had moved, during forgotten connections and a pair of broken paths, and ended with that pair. It was not traced. In that run and another, no merge finished within its 20 s during the faults |
 | Starvation | A shard at [a fiftieth of its speed](starved-shard.md#what-remains) collapses. On one shared core, a `releaser serve` whose days were all held back once stopped logging, and ignored SIGTERM for 60 s. 36 further such processes and 11,000 readings of those days did not repeat it |
 | Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Beside other traffic, two of seven uploads took three times the median. After a route's round trip has grown, an open connection is [up to four times as slow](upload-pacing.md#an-independent-test) as plain TCP. BBR's outdated least round trip probably explains both. No night has confirmed [the spread of the gates over the replicas](bugs/fleet_converges_on_fastest_host.md). One merge took 20 s while a shard replica refused its peers' connections |
+| Proxies | An nginx with `proxy_request_buffering off` that does not clear the `Connection` header gets a new connection for each range: 32 MiB at 250 ms take 14 to 17 s, not 5.5. The cause was not traced. Behind a limit of 1 MiB for replies, a pull of 48 MB takes 13 to 25 s, not 2 |
+| Upgrade order | A gate of 0.7.0 needs 13 to 28 s for 5 MB if its shard has one replica of 0.6.0 and a paused one, and minutes if all are of 0.6.0. Those refuse its long ranges. A gate of 0.6.0 needs 1 s |
 | Workers | A replacement cannot start while the TLS files are invalid, or after an upgrade in place. |
 | Gate | OpenDP's variable time is now part of the latency that the vendor sees. A follower that became leader after six abandoned wide uploads peaked at 313 MiB, and at 434 MiB with five concurrent days. With `send_time = 00:00:00` at a period's start, a release was charged to the period before |
 | Payload store | A hedge that loses stays in the store, uncharged: almost six more copies at 5 s of latency. A search may adopt an object that its worker then deletes as refused. A mistyped option of `payload_uri` is reported only at its first use. A slow store can time out a merge without being named. Google's writes ran only against the mock of S3 |

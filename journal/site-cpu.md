@@ -54,7 +54,7 @@ Change 5 was timed on the busy machine, with AVX-512 disabled in the sampler, in
 **Wrong guess:** that a manual release's time shows the stored size anyway, through its reading. The reading precedes the first request that the vendor sees. The upload lies between two, the roster proof and the cosignatures.
 
 An independent tester (a model) released 12 million values over 500 Mbit/s to the gate. One further unit, with one large value in each block, made the totals 48 MB instead of 36.
-The time from the proof to the last range rose from 1.25-1.30 s to 1.43-1.91 s, in three runs of each. Every upload therefore has five bytes for each value again, which costs the releaser 0.15 CPU seconds and no measurable time.
+The time from the proof to the last range rose from 1.25-1.30 s to 1.43-1.91 s, in three runs of each. Every upload therefore has five bytes for each value again, which cost the releaser 0.15 CPU seconds on loopback, in the table above. Both inputs now send 60 MB, in 1.54 to 1.76 s.
 `releaser serve` never streamed, and was not affected.
 
 The streaming itself remains. Its thread reads and hashes the stored bytes during the upload, at about 1 ms for each MB, which the vendor can see only where that thread is slower than the link and the leader. That was not measured.
