@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from tests.upgrade.candidates import check_candidates
 from tests.upgrade.credentials import check_vendor_credentials
 from tests.upgrade.erasure import check_erasure
 from tests.upgrade.fleet import Fleet
@@ -31,6 +32,7 @@ CHECKS: dict[str, Callable[[Fleet], None]] = {
     "payload-files": check_payload_files,
     "model-files": check_model_files,
     "model-dtypes": check_model_dtypes,
+    "candidates": check_candidates,
     "new-site": check_new_site,
     "erasure": check_erasure,
     "plan-rollout": check_plan_rollout,
