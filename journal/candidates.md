@@ -33,3 +33,17 @@ A snapshot of the model log together with one of its mirror is still undetected,
 - `--min-sites` counts the sites with an update that enters the step, and not those with any release. Statistics of a site whose updates are all stale do not make a step safer. The shipped jobs require three, the fewest for which the median that bounds a site's norm is an honest site's.
 - Pending statistics run the merge's own reading and exclusions, up to the step. They skip the pass over wide updates that finds absurd ones.
 - The demo's sites release the difference between two models on the same clauses. It takes a twentieth of the budget.
+
+## What an independent tester (a model) found
+
+It ran four weeks of the shipped job on real processes, with random kills, pauses, power cuts and restores, while three sites pulled continuously. No pull gave a wrong version.
+`tests/faults/test_candidate_weeks.py` is the short form, and `python -m tests.upgrade candidates` adds 0.6.0.
+
+| Find | Outcome |
+| --- | --- |
+| `model revert` to a rejected version made its weights every site's default, without a warning | It is refused |
+| `roll_out_candidate` read `sites` three times, so a generator ended the rollout | Fixed |
+| `--min-sites` pointed to the fleet's status, which shows a deferred site, or one with stale updates, as delivered | The error names those causes |
+| The fleet's status did not show that sites had trained on a rejected version | It warns |
+| Snapshots of the model log and its mirror revive a replaced rollout | A known issue. `model recover` ends it, and the witnesses show a finished rejection |
+| A leader of 0.6.0 refuses a candidate as an "unknown field", and an operator's command line of 0.6.0 exits with 1 while any version is undecided or rejected | Left. Both are safe, and the upgrade steps replace them first |

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
 import pytest
@@ -18,8 +18,11 @@ from egressgate.aggregator.inspection import fetch_model, list_versions, recompu
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import initialize_model, merge_releases, publish_model, revert_model
 from egressgate.api import model_log, vendor
+from egressgate.api.candidates import CHANGE_CANDIDATE, READ_ROLLOUT, CandidateChange
+from egressgate.api.log import Empty
 from egressgate.errors import (
     ActionNeededError,
+    AuthorizationError,
     ConflictError,
     InputError,
     NotFoundError,
@@ -34,6 +37,7 @@ from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import PLAN, Deployment
 from tests.simulation.test_model_recovery import Operator, restore_hosts, start_with_one_version
 from tests.simulation.test_system import simulate_deployment, wait_until_ready
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.unit.aggregator.vendor import intercept_requests
 
 TIMEOUT_SECONDS = 60
@@ -82,6 +86,8 @@ async def test_only_a_rollout_or_a_promotion_makes_a_candidate_the_default(trial
     assert (await trial.pull_version(), await fetch_rollout(trial.session)) == (2, [trial.clients.site.name])
     await roll_out_candidate(trial.session, 2, [])
     assert (await trial.pull_version(), await fetch_rollout(trial.session)) == (1, [])
+    await roll_out_candidate(trial.session, 2, iter([trial.clients.site.name]))
+    assert await trial.pull_version() == 2
     for _ in range(2):
         assert (await promote_candidate(trial.session, 2)).state == "stable"
     assert (await trial.pull_version(), await trial.list_states()) == (2, ["stable", "stable"])
@@ -104,7 +110,11 @@ async def test_rejection_adds_one_revert_and_the_audit_lists_what_the_candidate_
         (3, 1, True),
     ]
     assert (await trial.pull_version(), await trial.list_states()) == (3, ["stable", "rejected", "stable"])
-    for operation in (promote_candidate(trial.session, 2), trial.roll_out()):
+    for operation in (
+        promote_candidate(trial.session, 2),
+        trial.roll_out(),
+        revert_model(trial.session, "undo", 2),
+    ):
         with pytest.raises(ConflictError, match="version 2 is rejected"):
             await operation
     report = await trial.clients.run_audit(TIMEOUT_SECONDS)
@@ -168,6 +178,17 @@ async def test_requests_of_release_0_6_get_no_undecided_or_rejected_version(tria
 
 
 @simulate_trial
+async def test_site_can_neither_read_nor_change_the_rollout(trial: Trial) -> None:
+    await trial.roll_out()
+    digest = (await list_versions(trial.session))[1].manifest_sha256
+    change = CandidateChange(manifest_sha256=digest, state="stable")
+    for endpoint, message in ((READ_ROLLOUT, Empty()), (CHANGE_CANDIDATE, change)):
+        with pytest.raises(AuthorizationError):
+            await trial.clients.auditor._model.client.call(endpoint, message, TIMEOUT_SECONDS)
+    assert await trial.list_states() == ["stable", "candidate"]
+
+
+@simulate_trial
 async def test_interrupted_rejection_ends_the_rollout_and_can_be_finished(trial: Trial) -> None:
     async def refuse_submission(request: Request) -> None:
         if request.path == vendor.SUBMIT_VERSION.path:
@@ -226,6 +247,37 @@ async def test_restored_log_never_advises_a_rejected_version(trial: Trial) -> No
         assert await trial.pull_version() != 2
     await trial.operator.recover_log()
     assert (await trial.pull_version(), await trial.list_states()) == (3, ["stable", "rejected", "stable"])
+
+
+@contextlib.contextmanager
+def roll_back_log_and_mirror(trial: Trial) -> Iterator[None]:
+    """Take disk snapshots before the block, and restore them after it."""
+    hosts = trial.operator.hosts + trial.deployment.shard_hosts
+    backups = [host.drive.take_backup() for host in hosts]
+    yield
+    restore_hosts(hosts, backups)
+
+
+@simulate_trial
+async def test_witnesses_show_a_rejection_that_the_log_and_its_mirror_lost(trial: Trial) -> None:
+    await trial.roll_out()
+    with roll_back_log_and_mirror(trial):
+        await reject_candidate(trial.session, 2)
+    for _ in range(2):  # The second pull finds a halted log.
+        with pytest.raises(UnavailableError):
+            await trial.pull_version()
+
+
+@mark_known_issue("snapshots have no restore record, and the mirror's revision is as old as the log's")
+@simulate_trial
+async def test_snapshots_of_the_log_and_its_mirror_do_not_revive_a_rollout(trial: Trial) -> None:
+    await trial.roll_out()
+    with roll_back_log_and_mirror(trial):
+        await roll_out_candidate(trial.session, 2, [])
+    restored_version = await trial.pull_version()
+    await trial.operator.recover_log()
+    assert await trial.pull_version() == 1
+    require_promise(restored_version == 1, f"the site got version {restored_version}")
 
 
 @simulate_trial

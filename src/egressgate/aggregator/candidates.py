@@ -1,6 +1,6 @@
 """The operator's rollout of a candidate, and its decision. Each operation is safe to repeat."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from egressgate.aggregator.removed_sites import select_removed_sites
 from egressgate.aggregator.results import VersionResult, VersionSummary, summarize_version
@@ -12,23 +12,24 @@ from egressgate.errors import InputError, NotFoundError
 from egressgate.lineage.candidates import VersionState
 
 
-async def roll_out_candidate(session: Session, version: int, sites: Collection[str]) -> list[str]:
+async def roll_out_candidate(session: Session, version: int, sites: Iterable[str]) -> list[str]:
     """Make the candidate `version` the default of exactly `sites`, and return their sorted names."""
     if isinstance(sites, str):
         raise InputError(f"sites must be a collection of site names, not the string {sites!r:.80}")
+    names = set(sites)
     async with session.limit_duration("the rollout"):
         enrolments = session.load_enrolments()
         removed_sites = select_removed_sites(
             await session.model_log_client.fetch_chain(), enrolments.values()
         )
         known_sites = {enrolment.site for enrolment in enrolments.values()} - removed_sites
-        if unknown_names := sorted(f"{name!r:.80}" for name in set(sites) - known_sites):
+        if unknown_names := sorted(f"{name!r:.80}" for name in names - known_sites):
             raise NotFoundError(
                 f"the rollout is unchanged: no site is enrolled as {', '.join(unknown_names)}"
             )
-        slots = [slot for slot, enrolment in enrolments.items() if enrolment.site in sites]
+        slots = [slot for slot, enrolment in enrolments.items() if enrolment.site in names]
         await _change_candidate(session, version, "candidate", slots)
-    return sorted(set(sites))
+    return sorted(names)
 
 
 async def fetch_rollout(session: Session) -> list[str]:

@@ -65,6 +65,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     is_checked: bool = False  # False unless the model log and two of each witness quorum replied.
     # The base versions of the window's releases that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
+    rejected_base_versions: list[int] = msgspec.field(default_factory=list)  # Likewise, rejected candidates.
     arrival_time: int | None = None  # When a shard first stored the window's last release.
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
@@ -172,6 +173,9 @@ async def fetch_fleet_status(
                         is_checked=has_positions and read.witnessed.is_conclusive,
                         unknown_base_versions=[
                             version for version in versions if version > len(history.versions)
+                        ],
+                        rejected_base_versions=[
+                            version for version in versions if history.get_state(version) == "rejected"
                         ],
                     )
                 sites.append(site)

@@ -75,6 +75,12 @@ class FleetReport(NamedTuple):
             warnings.append(f"the registry lacks {names}, which a shard mirrors; {REBUILD_ADVICE}")
         if unchecked := [site.site for site in self.sites if not site.is_checked and site.state != "unknown"]:
             warnings.append(describe_unchecked_sites(unchecked))
+        for version in sorted({version for site in self.sites for version in site.rejected_base_versions}):
+            affected = [site.site for site in self.sites if version in site.rejected_base_versions]
+            warnings.append(
+                f"{len(affected):,} sites, such as {affected[0]}, name the rejected version {version} as "
+                "their base version; a merge excludes those updates as stale"
+            )
         return warnings + [
             f"a release of {site.site} for {site.window or self.window} names base version "
             f"{version}, which does not exist; a merge excludes its updates as stale"

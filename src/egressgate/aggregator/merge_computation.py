@@ -1,6 +1,7 @@
 """The recipe and the computation of a merge, from the releases that were read."""
 
 import functools
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.stripe_reader import PayloadReadError, run_scan
 from egressgate.aggregator.version_attempt import (
     VersionAttempt,
+    count_exclusions,
     open_parent,
 )
 from egressgate.errors import InputError, UnavailableError
@@ -98,16 +100,24 @@ async def compute_merge(
         )
 
 
-def require_sites(output: MergeOutput, min_site_count: int) -> None:
+def require_sites(output: MergeOutput, min_site_count: int, deferred_sites: Mapping[str, str]) -> None:
     """Raise unless that many sites have an update that enters the step."""
     if min_site_count <= 0:
         return
     shares = compute_shares(output.definitions, output.recipe).values()
-    if (site_count := len({slot for by_slot in shares for slot in by_slot})) < min_site_count:
-        raise UnavailableError(
-            f"no version was added: {site_count} of the required {min_site_count} sites have an update that "
-            "enters the step; `egressgate fleet status --since-merge` shows who is missing"
-        )
+    if (site_count := len({slot for by_slot in shares for slot in by_slot})) >= min_site_count:
+        return
+    # The fleet's status shows such sites as delivered.
+    exclusion_counts = sorted(count_exclusions(output.payload).items())
+    causes = [f"{count:,} releases are excluded as {reason}" for reason, count in exclusion_counts]
+    if deferred_sites:
+        site, reason = min(deferred_sites.items())
+        causes.append(f"{len(deferred_sites):,} sites are deferred, such as {site}: {reason}")
+    causes.append("`egressgate fleet status --since-merge` shows who has not delivered")
+    raise UnavailableError(
+        f"no version was added: {site_count} of the required {min_site_count} sites have an update that "
+        f"enters the step; {'; '.join(causes)}"
+    )
 
 
 async def inherit_recipe(session: Session, history: History) -> Recipe:

@@ -97,7 +97,7 @@ async def merge_releases(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
             output = await compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
-            require_sites(output, min_site_count)
+            require_sites(output, min_site_count, attempt.deferred_sites)
         payload = output.payload
         report = MergeReport(
             manifest_sha256=compute_digest(payload.manifest),
@@ -169,7 +169,7 @@ async def preview_merge(
                 session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
             )
         output = await compute_bounded_merge(session, attempt, label, requested_recipe, excluded, source)
-        require_sites(output, min_site_count)
+        require_sites(output, min_site_count, attempt.deferred_sites)
         recipe = output.recipe
         updates = _list_updates(output, recipe)
     payload = output.payload
@@ -230,7 +230,7 @@ async def merge_preview(
                 if isinstance(cause := (read := error.reads[0]).error, VerificationError):
                     raise VerificationError(cause.check, f"{read.enrolment.site}: {cause.detail}") from None
                 raise
-            require_sites(output, min_site_count)
+            require_sites(output, min_site_count, pin.deferred_sites or {})
         refuse_later_withdrawals(output.definitions, later_reads)
         used_sites = (usage for usage in output.payload.sites if usage.release_count)
         if removed_sites := select_removed_sites(session.model_log_client.history_chain, used_sites):
@@ -349,6 +349,11 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
 
 async def add_revert(session: Session, label: str, version: int, role: VersionRole | None) -> VersionResult:
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
+        if attempt.history.get_state(version) == "rejected":
+            raise ConflictError(
+                f"version {version} is rejected, and a revert would make its model every site's default; "
+                "to use its weights, pull them and run `egressgate model publish`"
+            )
         target = await session.model_log_client.fetch_files(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
         return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target))

@@ -9,8 +9,11 @@ from unittest import mock
 import msgspec
 import pytest
 
+from egressgate.aggregator.candidates import reject_candidate
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
+from egressgate.aggregator.fleet_report import fetch_fleet_report
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
+from egressgate.aggregator.versions import merge_releases
 from egressgate.errors import ExhaustedError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
@@ -196,6 +199,21 @@ async def test_plan_change_keeps_the_state_and_base_versions_of_todays_run(vendo
     await vendor.deliver_log(site)
     (status,) = await fetch_fleet_status(vendor.session, START_DATE)
     assert (status.state, status.unknown_base_versions) == ("delivered", [7])
+
+
+@simulate_vendor(site_count=1)
+async def test_report_warns_of_a_site_that_ran_a_rejected_version(vendor: SimulatedVendor) -> None:
+    async def list_warnings() -> list[str]:
+        report = await fetch_fleet_report(vendor.session, START_DATE, START_TIME_SECONDS, is_since_merge=True)
+        return report.list_warnings()
+
+    await merge_releases(vendor.session, "stable")
+    await merge_releases(vendor.session, "candidate", is_candidate=True)
+    await vendor.deliver_updates(base_version=2)
+    assert await list_warnings() == []
+    await reject_candidate(vendor.session, 2)
+    (warning,) = await list_warnings()
+    assert "such as site-0000, name the rejected version 2" in warning
 
 
 @simulate_vendor(site_count=1)

@@ -58,8 +58,17 @@ async def test_merge_counts_only_the_sites_whose_update_enters_the_step(vendor: 
         append_update(site, 1, base_version=base_version)
         await vendor.deliver_log(site)
     for merge in (merge_releases, preview_merge):
-        with pytest.raises(UnavailableError, match="2 of the required 3 sites"):
+        with pytest.raises(UnavailableError, match=r"2 of the required 3 sites.*excluded as stale"):
             await merge(vendor.session, "week", min_site_count=3)
     await vendor.deliver_updates()
     assert (await merge_releases(vendor.session, "week", min_site_count=3)).version == 1
     assert (await merge_releases(vendor.session, "week", min_site_count=4)).duplicate
+
+
+@simulate_vendor(shard_count=2)
+async def test_merge_without_enough_sites_names_a_deferred_one(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    for host in vendor.shards[1]:
+        host.kill_process()
+    with pytest.raises(UnavailableError, match=r"1 of the required 2 sites.*deferred, such as site-0001"):
+        await merge_releases(vendor.session, "week", min_site_count=2)
