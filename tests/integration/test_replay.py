@@ -22,6 +22,7 @@ from egressgate.releaser.stores.store import StoreOutageError
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.replay import replay_releases
 from tests.support.cluster import TODAY, run_cli, wait_until
+from tests.support.known_issues import mark_known_issue, require_promise
 from tests.support.object_store import ENVIRONMENT, serve_object_store
 from tests.support.releaser import run_releaser
 from tests.support.replay import enable_replay
@@ -293,6 +294,21 @@ def test_key_that_is_logged_during_an_unsealed_reading_causes_no_accusation(site
     assert row.status == "other-input" and "replay was enabled while" in row.reason
     [row] = site.replay_days(path, window).releases
     assert row.status == "other-input" and "its bytes are the totals of these files" in row.reason
+
+
+@mark_known_issue("a replay reads the queries of separate runs together")
+def test_separate_runs_with_similar_labels_are_identical(create_cluster, tmp_path):
+    rows = [{"contract_id": "C-1", "verdict": "accepted"}, {"contract_id": "c-1", "verdict": "rejected"}]
+    names = [row["verdict"] for row in rows]
+    queries = tuple(Query(name=name, kind="count", clip_norm=1, where={"verdict": (name,)}) for name in names)
+    site = ReplaySite(create_cluster(plan=Plan(privacy_unit="contract_id", queries=queries)), tmp_path)
+    enable_replay(site.cluster, site.key_file)
+    path, window = write_csv(tmp_path / "a.csv", rows), site.choose_window()
+    for name in names:
+        site.release_day(path, window, query_names=[name])
+    report = site.replay_days(path, window)
+    assert report.exit_code != 1
+    require_promise(report.ok, report.releases)
 
 
 def test_bad_arguments_are_refused(site, tmp_path):
