@@ -20,11 +20,9 @@ A restore can bring back a list from which a site was since removed.
 
 | A rollout counts | Outcome |
 | --- | --- |
-| Until the next election without a verified majority | A power cut would silently end it |
 | Until the next restore record | A disk snapshot has no record. If it loses no entry, the log does not halt either |
-| **Until the mirror's revision or a restore record shows a loss** | Chosen. Service proposals already keep such a revision on the mirror |
-
-A snapshot of the model log together with one of its mirror is still undetected, as for proposals.
+| Until a revision on the mirror, or a restore record, shows a loss | Built first, because it survives a power cut. A tester restored snapshots of the model log and of its mirror, which by default share machines, and 12 pulls got the candidate |
+| **Until the next election without a verified majority** | Chosen. A power cut of most replicas ends the rollout too, because it leaves the same state as those snapshots. Sites then get the stable version. It is also 25 lines shorter, and no decision needs the mirror |
 
 ## Smaller decisions
 
@@ -36,7 +34,7 @@ A snapshot of the model log together with one of its mirror is still undetected,
 
 ## What an independent tester (a model) found
 
-It ran four weeks of the shipped job on real processes, with random kills, pauses, power cuts and restores, while three sites pulled continuously. No pull gave a wrong version.
+It ran four weeks of the shipped job on real processes, with random kills, pauses, power cuts and restores, while three sites pulled continuously. No pull gave a rejected version.
 `tests/faults/test_candidate_weeks.py` is the short form, and `python -m tests.upgrade candidates` adds 0.6.0.
 
 | Find | Outcome |
@@ -45,5 +43,5 @@ It ran four weeks of the shipped job on real processes, with random kills, pause
 | `roll_out_candidate` read `sites` three times, so a generator ended the rollout | Fixed |
 | `--min-sites` pointed to the fleet's status, which shows a deferred site, or one with stale updates, as delivered | The error names those causes |
 | The fleet's status did not show that sites had trained on a rejected version | It warns |
-| Snapshots of the model log and its mirror revive a replaced rollout | A known issue. `model recover` ends it, and the witnesses show a finished rejection |
+| Snapshots of the model log and its mirror revive a replaced rollout | Fixed by the rule above |
 | A leader of 0.6.0 refuses a candidate as an "unknown field", and an operator's command line of 0.6.0 exits with 1 while any version is undecided or rejected | Left. Both are safe, and the upgrade steps replace them first |

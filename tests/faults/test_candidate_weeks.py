@@ -68,7 +68,7 @@ def test_no_fault_makes_an_undecided_or_rejected_version_the_default(
 
     scenario.require_progress()
 
-    # A rollout and a promotion survive a failover and a power cut.
+    # A rollout survives a failover, and a promotion a power cut.
     assert (log_candidate(1), pull_versions()) == (2, [1, 1, 1])
     run_command(roll_out_candidate, 2, sites[:1])
     cluster.kill_nodes(cluster.get_leader(MODEL_LOG))
@@ -101,12 +101,13 @@ def test_no_fault_makes_an_undecided_or_rejected_version_the_default(
     run_command(promote_candidate, 5)
     assert pull_versions() == [5, 5, 5]
 
-    # Only `model recover` shows the loss if the mirror's shard returns to its snapshot too.
+    # No party shows the loss if the mirror's shard returns to its snapshot too.
     assert log_candidate(4) == 6
     run_command(roll_out_candidate, 6, sites)
     back_up_disks(replicas + shard)
     run_command(roll_out_candidate, 6, [])
     restore_disks("old", replicas + shard)
+    assert pull_versions() == [5, 5, 5]
     recover_log()
     assert pull_versions() == [5, 5, 5]
     run_command(reject_candidate, 6)

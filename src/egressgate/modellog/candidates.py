@@ -2,7 +2,7 @@
 
 A restore can return the setting to any earlier value. A lost decision leaves the candidate undecided, and
 the mirror has the revert of an acknowledged rejection. So only a former rollout could give a site the wrong
-version, and a rollout counts only while no loss has been found since its commit.
+version, and a rollout ends with the first election that can have lost a later one.
 """
 
 import msgspec
@@ -10,12 +10,10 @@ import msgspec
 from egressgate.api.candidates import CHANGE_CANDIDATE, READ_ROLLOUT, CandidateChange, Rollout
 from egressgate.api.log import Empty
 from egressgate.api.vendor import OPERATOR_ROLES
-from egressgate.errors import ConflictError, InputError, UnavailableError, UpgradeNeededError
+from egressgate.errors import ConflictError, InputError, UpgradeNeededError
 from egressgate.lineage.candidates import VersionRole, VersionState, check_next_role
 from egressgate.lineage.manifest import Manifest
 from egressgate.lineage.model_ledger import LoggedVersion, ModelLedger
-from egressgate.modellog.proposal_revision import RevisionTracker
-from egressgate.modellog.restores import wait_for_restore_check
 from egressgate.signedlog.log import SignedLog
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
@@ -24,20 +22,16 @@ from egressgate.transport.timing import STRAGGLER_SECONDS
 CANDIDATES_FEATURE = "candidates"  # A replica without it cannot decode a version that has a role.
 _SETTING = "candidate/1"
 
-_LastLoss = tuple[int, bytes]  # The revision of the last loss that the mirror showed, and the last restore.
-
 
 class _Decision(msgspec.Struct, frozen=True):
     manifest_sha256: str
     state: VersionState = "candidate"
     slots: frozenset[int] = frozenset()
-    last_loss: _LastLoss | None = None  # When `slots` were committed.
 
 
 class CandidateRegistry:
-    def __init__(self, log: SignedLog[ModelLedger], revisions: RevisionTracker) -> None:
+    def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self._log = log
-        self._revisions = revisions
 
     def add_routes(self, router: Router) -> None:
         router.add_endpoint(CHANGE_CANDIDATE, self._change_candidate, OPERATOR_ROLES)
@@ -79,13 +73,12 @@ class CandidateRegistry:
         """Return the state of `version`, and whether the site at `slot` should run it and not its parent."""
         if self.get_state(version) == "candidate":
             await self._confirm_state()
-            if slot in self._get_decision(version).slots and slot in await self._confirm_rollout(version):
+            if slot in self._get_rollout(version):
                 return "candidate", True
         return (state := self.get_state(version)), state == "stable"
 
     async def _change_candidate(self, change: CandidateChange, _: Request) -> Empty:
         await self._confirm_state()
-        last_loss = await self._confirm_last_loss() if change.slots else None
         versions = self._log.store.state.versions
         version = next(
             (each for each in versions if each.entry.manifest_sha256 == change.manifest_sha256), None
@@ -103,33 +96,23 @@ class CandidateRegistry:
         if number == len(versions):
             # The record names the value that was just checked, so one of two concurrent changes is retried.
             slots = frozenset(change.slots if change.state == "candidate" else ())
-            decision = _Decision(change.manifest_sha256, change.state, slots, last_loss)
-            await self._revisions.commit_setting(_SETTING, msgspec.msgpack.encode(decision))
+            decision = _Decision(change.manifest_sha256, change.state, slots)
+            await self._log.commit_setting(_SETTING, msgspec.msgpack.encode(decision))
         return Empty()
 
     async def _read_rollout(self, _message: Empty, _: Request) -> Rollout:
         await self._confirm_state()
         versions = self._log.store.state.versions
-        if not (versions and self._get_decision(versions[-1]).slots):
-            return Rollout()
-        return Rollout(slots=tuple(sorted(await self._confirm_rollout(versions[-1]))))
+        return Rollout(slots=tuple(sorted(self._get_rollout(versions[-1]))) if versions else ())
 
     async def _confirm_state(self) -> None:
         await self._log.confirm_leadership()
         self._log.require_complete_log()
 
-    async def _confirm_rollout(self, version: LoggedVersion) -> frozenset[int]:
-        last_loss, decision = await self._confirm_last_loss(), self._get_decision(version)
-        is_current = decision.last_loss == last_loss and self.get_state(version) == "candidate"
-        return decision.slots if is_current else frozenset()
-
-    async def _confirm_last_loss(self) -> _LastLoss:
-        """The mirror shows the loss of a snapshot, and a restore record that of a mirror's backup too."""
-        check = self._log.restore_check
-        if not await wait_for_restore_check(self._log):
-            raise UnavailableError(check.delay_reason or "the model log's leader is starting")
-        revision, restore = await self._revisions.confirm_last_loss(), check.get_restore()
-        return revision, restore.restore_id if restore else b""
+    def _get_rollout(self, version: LoggedVersion) -> frozenset[int]:
+        """A reboot of most replicas ends it too, because restored disk snapshots leave the same state."""
+        slots = self._get_decision(version).slots if self.get_state(version) == "candidate" else frozenset()
+        return frozenset() if slots and self._log.has_weak_election_since_setting(_SETTING) else slots
 
     def _get_decision(self, version: LoggedVersion) -> _Decision:
         undecided = _Decision(version.entry.manifest_sha256)

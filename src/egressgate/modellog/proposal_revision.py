@@ -1,4 +1,4 @@
-"""Detects the loss of service proposals or of a rollout, by a revision that the mirror holds too."""
+"""Detects the loss of service proposals, by a revision that the mirror holds too."""
 
 import asyncio
 
@@ -16,9 +16,10 @@ _REVISION_SETTING = "service-proposal-revision/1"
 
 
 class _RevisionState(msgspec.Struct, frozen=True):
-    revision: int = 0  # Increases with each change of a proposal or a rollout.
-    lost_revision: int = 0  # `last_lost_revision`, or 0 once the operator has recovered.
-    last_lost_revision: int = 0  # The mirror's revision when it was last found ahead.
+    revision: int = 0  # Increases with each change of a proposal.
+    lost_revision: int = (
+        0  # The mirror's revision when it was found ahead. 0 once the operator has recovered.
+    )
 
 
 class RevisionTracker:
@@ -38,27 +39,19 @@ class RevisionTracker:
             if await backoff.run_attempt(self._compare_with_mirror):
                 await self._log.wait_until_recheck(lambda: False)
 
-    async def confirm_last_loss(self) -> int:
-        """Return a number that changes with each loss.
-
-        Only an election without a verified majority can lose a setting, so no other needs the mirror.
-        """
+    async def require_complete_proposals(self) -> None:
+        """Only an election without a verified majority can lose a setting, so no other needs the mirror."""
         if self._mirror.has_mirror and (link := self._log.get_mirror()) is not self._checked_link:
             if self._log.has_weak_election_since_setting(_REVISION_SETTING):
                 await self._compare_with_mirror()
             self._checked_link = link
-        return self._read_state().last_lost_revision
-
-    async def require_complete_proposals(self) -> None:
-        await self.confirm_last_loss()
         if self._read_state().lost_revision:
             raise UnavailableError(
-                "the model log has lost service proposals or a rollout; "
-                "the vendor must run `egressgate model recover`"
+                "the model log has lost service proposals; the vendor must run `egressgate model recover`"
             )
 
-    async def commit_setting(self, name: str, value: bytes) -> None:
-        """Return once the mirror holds a revision that no state without this value has."""
+    async def commit_page(self, name: str, value: bytes) -> None:
+        """Return once the mirror holds a revision that no state without this page has."""
         await self._log.commit_setting(name, value)
         await self._compare_with_mirror(is_changed=True)
 
@@ -83,7 +76,7 @@ class RevisionTracker:
                 name.startswith(self._page_prefix) for name in self._log.store.settings
             )
             if mirror_revision > state.revision:
-                state = _RevisionState(mirror_revision, mirror_revision, mirror_revision)
+                state = _RevisionState(mirror_revision, lost_revision=mirror_revision)
             if is_changed:
                 # The time keeps a restored log from using the revision of an unconfirmed change again.
                 time_seconds = int(self._log.environment.get_time_seconds())

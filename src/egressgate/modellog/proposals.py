@@ -81,7 +81,7 @@ class ProposalEndpoints:
                     f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"
                 )
         value = encode_page(notes | page.proposals)
-        await self.revisions.commit_setting(_PAGE_SETTING.format(page.index), value)
+        await self.revisions.commit_page(_PAGE_SETTING.format(page.index), value)
         return Empty()
 
     async def _raise_serials(self, request: ProposalSerials, _: Request) -> ProposalSerials:

@@ -35,13 +35,6 @@ async def record_restore(log: SignedLog[ModelLedger]) -> None:
     await log.restore_check.commit_unrecorded_restore(lambda: log.halt_reason is not None)
 
 
-async def wait_for_restore_check(log: SignedLog[ModelLedger]) -> bool:
-    """Return whether the log's restore record covers every election."""
-    check = log.restore_check
-    await log.wait_as_leader(lambda: check.is_checked or bool(check.delay_reason), PEER_TIMEOUT_SECONDS)
-    return check.is_checked
-
-
 class RestoreEndpoints:
     def __init__(self, log: SignedLog[ModelLedger]) -> None:
         self._log = log
@@ -53,7 +46,7 @@ class RestoreEndpoints:
 
     async def _read_restore_time(self, _message: Empty, _: Request) -> RestoreTime:
         await self._log.confirm_leadership()
-        if not await wait_for_restore_check(self._log):
+        if not await self._wait_for_check():
             return RestoreTime(time=int(self._log.environment.get_time_seconds()))
         return RestoreTime(time=restore.time if (restore := self._log.restore_check.get_restore()) else None)
 
@@ -72,7 +65,7 @@ class RestoreEndpoints:
     async def _read_moves(self, query: LogQuery, _: Request) -> SiteMoves:
         self._log.require_leadership()
         check = self._log.restore_check
-        if not await wait_for_restore_check(self._log):
+        if not await self._wait_for_check():
             raise UnavailableError(check.delay_reason or "the model log's leader is starting")
         if check.needs_recovery:
             raise UnavailableError(
@@ -80,6 +73,13 @@ class RestoreEndpoints:
             )
         moves = _decode_moves(self._log.store.settings.get(_MOVES_SETTING))
         return SiteMoves(enrolments=tuple(moves.get(query.origin, ())))
+
+    async def _wait_for_check(self) -> bool:
+        check = self._log.restore_check
+        await self._log.wait_as_leader(
+            lambda: check.is_checked or bool(check.delay_reason), PEER_TIMEOUT_SECONDS
+        )
+        return check.is_checked
 
 
 @functools.lru_cache(maxsize=1)

@@ -97,7 +97,7 @@ class ModelLogService:
         self._versions = VersionReader(self.log)
         self._rosters = SiteRosters(self.log, self._first_chain.enrolment.vendor_key, self._versions)
         self._withdrawals = WithdrawalRegistry(self.log, self._rosters, self._versions)
-        self._candidates = CandidateRegistry(self.log, self._proposals.revisions)
+        self._candidates = CandidateRegistry(self.log)
         self._writer = VersionWriter(
             self.log, self._mirror, self._versions, self._withdrawals, self._candidates
         )
