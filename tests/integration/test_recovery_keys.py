@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from egressgate.owner.client import Owner
-from tests.support.cluster import SITE, RunningCluster, run_cli
+from tests.support.cluster import SITE, RunningCluster, run_cli, wait_until
 
 
 def list_restorable_nodes(cluster: RunningCluster) -> list[str]:
@@ -106,3 +106,24 @@ def test_recovery_needs_only_the_outbound_authority_of_the_auditor_directory(clu
     auditor_directory.mkdir()
     shutil.copy(moved_directory / "outbound-ca.pem", auditor_directory)
     assert cluster.run_as("owner", "gate", "recover")["successor"] is None
+
+
+def test_dry_run_shows_the_cost_if_the_backup_has_a_retired_log_key(cluster, tmp_path):
+    cluster.run_release(1)
+    backup_directory = take_backup(cluster, tmp_path / "backup")
+    cluster.run_as("owner", "roster", "rotate-key", "log")
+    cluster.run_release(2)
+    cluster.kill_nodes(*(shards := cluster.list_members("shard-0")))
+    wait_until(
+        lambda: all(
+            release["status"] == "logged"
+            for release in cluster.run_release(0, "--timeout", 2, expected_exit_code=75)["releases"]
+        )
+    )
+    restore_nodes(cluster, backup_directory, cluster.list_members(f"{SITE}-gate"))
+    cluster.start_nodes(shards)
+
+    preview = cluster.run_as("owner", "gate", "recover", "--dry-run")["successor"]
+    successor = cluster.run_as("owner", "gate", "recover")["successor"]
+    assert successor["full_forfeit_reasons"] == []
+    assert preview | {"cause": ""} == successor | {"cause": ""}

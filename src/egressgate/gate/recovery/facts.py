@@ -50,6 +50,10 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
         shards.append(Source(SourceKind.FORMER_SHARD, "an earlier reading", earlier_heads))
 
     chain = refiller.select_chain(archived)
+    if time_seconds is None and query.previews_refill and chain.notes != log.store.state.roster_notes:
+        # The replicas may lack the stored roster's keys, so only the real run can compare their clocks.
+        times = [report.time_seconds for report in reports if report.time_seconds]
+        time_seconds = statistics.median_high(times) if times else None
     preview = Preview(stored_ledger := log.store.state, list(read_withdrawals(log).values()))
     if query.previews_refill:
         await replay_shard_entries(log, chain, preview)
