@@ -13,6 +13,7 @@ import contextlib
 import json
 import multiprocessing
 import os
+import re
 import statistics
 import threading
 import time
@@ -36,6 +37,9 @@ def provision_vendor(arguments: argparse.Namespace) -> None:
     provision_nodes(arguments.dir, [], arguments.vendor_hosts, arguments, arguments.ingest_hosts)
     for path in arguments.dir.glob("vendor/ingest-*/node.toml"):
         path.write_text(f"worker_count = 1\n{path.read_text()}")
+    for path in arguments.dir.glob("vendor/balancer/ingest-*/upstreams.conf"):
+        # The replicas would otherwise take a share from each balancer whose own node is stopped.
+        path.write_text(re.sub(r".* max_fails=0 backup;\n", "", path.read_text()))
     (arguments.dir / _OPTIONS_FILE_NAME).write_text(json.dumps(vars(arguments), default=str))
 
 
