@@ -22,3 +22,21 @@ On other machines, puts of 2.5 MiB reached about 1,450 MB/s with 144 in flight, 
 
 **A power loss of all machines,** about a second after the last put, **lost 5 of 252 confirmed objects.** MinIO syncs its files, but not their renames.
 With `chattr +D` on the drives' directories, it lost none of 104. Each is one trial. The manual therefore requires that attribute, or the mount option `dirsync`.
+
+## When a worker hedges
+
+**Problem.** In the LLM night with faults, the store received four bytes for each that arrived. A held put occupies one of a worker's twelve slots until its hedge wins, so more slots or an earlier hedge were expected to help.
+
+**Method.** 24 processes on twelve machines offered the night's 1,150 MB/s to 24 store machines for 7 s, as writes of 3 MiB at random times, through the worker's own client and hedger. After 2 s, another store machine went silent in each trial.
+A write's time includes its wait for a slot. Each cell has two trials, in which the host took 24 to 53% of the most affected store machine's time.
+
+| Slots | A hedge starts after | Silent machine | Median, s | p99, s | Attempts of a write |
+| --- | --- | --- | --- | --- | --- |
+| **12; kept** | **4 medians, and 0.5 s** | No | 0.10, 0.08 | 0.41, 0.55 | 1.00, 1.02 |
+| | | Yes | 0.13, 0.14 | 1.27, 1.31 | 1.20, 1.19 |
+| 24 | The same | Yes | 0.14, 0.11 | 1.38, 1.56 | 1.24, 1.29 |
+| 12 | 2.5 medians, and 0.25 s | Yes | 0.25, 0.11 | 1.82, 0.82 | 1.64, 1.27 |
+| 24 | The same | Yes | 0.10, 0.11 | 0.86, 0.83 | 1.36, 1.31 |
+| | | No | 0.07, 0.07 | 0.32, 0.33 | 1.02, 1.04 |
+
+**The guess was wrong.** The slots are no limit, and a silent machine adds only the fifth of attempts that its set and its address explain. An earlier hedge gains 0.45 s at p99, or 3% of a night, but in one trial it added a third to the store's load and lost 0.5 s. So nothing changed.

@@ -60,6 +60,21 @@ On a busy machine, doubling two nodes took the rate from 474 to 812 MB/s. It had
 
 A fleet's pull has not been timed at full size. It takes one call to a state process for each 512 KiB, or 55,000 calls in all, which may be its next limit.
 
+### On separate machines
+
+`benchmarks.ingest_scaling_hosts` ran three times on 23 machines of four cores: eight for ingest, three for three shards, and twelve that kept 120 uploads of 42 MB in flight. Each node has one core, and its machine also runs nginx and a store that discards.
+Under one uninterrupted load, the nodes went from two to four to eight, for 70 s each. A rate is the mean of the last 60 s. The nodes had been added beforehand, so a doubling is their start and nginx's return to them, without `add-ingest`.
+
+| Nodes | MB/s | MB for each CPU second of a node | Seconds until 90% of that rate | The most that a host took of an ingest machine |
+| --- | --- | --- | --- | --- |
+| 2 | 504, 465, 520 | 297, 277, 299 | | 12%, 17%, 4% |
+| 4 | 805, 992, 1,046 | 267, 297, 302 | **21,** 2, 1 | 60%, 28%, 14% |
+| 8 | 1,891, 2,031, 2,021 | 294, 298, 293 | 2, 3, 2 | 61%, 41%, 30% |
+
+**Eight nodes carry 3.8, 4.4 and 3.9 times as much as two,** so the miss was the one machine's. A ratio above 4 reflects the hosts. The slow doubling had 86% of its mean rate after 4 s, on two new machines that lost 60% and 29% of their time.
+
+A first run gave 1,288 MB/s for two nodes, and is not counted. A balancer whose own node is stopped ranks the replicas equal to the other nodes, because nginx has one level of backups, and the replicas' workers took most of the bytes. The benchmark now removes that route.
+
 ## A failing machine
 
 `python -m benchmarks.ingest_faults`: 24 or 32 sites upload 42 MB each to four machines over loopback, on a busy host; one or two runs each. Copies count cancelled requests in full.
