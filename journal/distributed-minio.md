@@ -40,3 +40,16 @@ A write's time includes its wait for a slot. Each cell has two trials, in which 
 | | | No | 0.07, 0.07 | 0.32, 0.33 | 1.02, 1.04 |
 
 **The guess was wrong.** The slots are no limit, and a silent machine adds only the fifth of attempts that its set and its address explain. An earlier hedge gains 0.45 s at p99, or 3% of a night, but in one trial it added a third to the store's load and lost 0.5 s. So nothing changed.
+
+Nights in which hosts took 40% or more of several store machines still had 1.3 to 2 attempts for each write, so two further series looked for a setting that limits those.
+
+| Offered, without a silent machine | Setting | Result, in two trials each |
+| --- | --- | --- |
+| 1,340 MB/s in writes of 4 MiB, with little time taken by hosts | Six slots; a least delay of 1 s; 8 medians; half the credit for a winning hedge | All tie with the present ones: a median of 0.07 to 0.09 s, and 1.00 to 1.02 attempts |
+| | No hedges | A p99 of 0.18 and 1.84 s, against 0.25 and 0.46 |
+| 1,700 writes of 1 MiB a second, each under three new directories | The present ones | Of about 8,600 writes, 2,100 and 4,400 were unfinished 4 s after the load |
+| | Half the credit | 460 and 4,500 |
+| | A least delay of 1.5 s | 3,300 and 3,700 |
+| | No hedges | 7,200 and 8,500, while the store was 7% busy |
+
+**So hedges matter most under overload:** without them, all slots end up waiting for the one set with a slow machine. No setting was better in both trials.

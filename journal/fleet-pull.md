@@ -148,6 +148,8 @@ Fast sites had 0.8 to 1.0 at 20 to 80 ms, and 1.3 at 250 ms. The last ones had 3
 | Over half of the first connections stay, and they return while replies queue | 32 to 36 s |
 | **Three quarters stay, and a near site falls to three** | 29 to 34 s. The near sites take 11 to 16 s, not 10 to 15 |
 
+[At full size](llm-night.md#round-4), the last rule gave a p99 slowdown of **1.47 and 1.42,** against 1.76 before the last two rules, on the same machines. No pull failed.
+
 A download used to fail after one request's timeout without a chunk. It now has six, 60 s by default.
 
 ### One site

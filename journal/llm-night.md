@@ -1,5 +1,7 @@
 # The LLM night
 
+[Round 4](#round-4) has the current figures.
+
 **Problem.** The main job had never run at full size: 340 sites each release 41,943,040 values from a summed day, into an object store behind 10 Gbit/s.
 One machine holds neither those totals (114 GB) nor 10 Gbit/s of emulated links, so the questions for separate machines were these. What does distributed MinIO carry, and does it keep what it confirms?
 Where does a night's time go, and how far is each site from its limit? [The store's figures](distributed-minio.md) answer the first.
@@ -120,8 +122,79 @@ The merge also took each ingest worker to 900 MiB. A timer's closure named itsel
 So about 25 s do not depend on the link, and they were not traced. One site's pull failed with `no chunk was transferred within 10 s`, which lost the figures of its machine's 17 sites.
 From the 30th second, a second vendor started on the same machines and enrolled 3,400 sites, which may explain that failure, but not the first 28 s.
 
-## Round 4: the questions
+## Round 4
 
-1. Do eight ingest nodes of one core carry 3.2 times as much as two, and does the rate follow a doubling? One machine gave 2.5 to 2.7, but so did vendors that shared only that machine. It needs eight ingest machines, and enough others to send 21 Gbit/s through their tunnels.
-2. Which delay of a hedge, and how many puts of a worker, get a range into a distributed store soonest while one of its machines is silent? It needs the 24 store machines and the twelve ingest machines, but no site.
-3. With those settings and the later changes to sites, uploads and pulls, which targets of both nights hold in three runs, and what stands in the way of the others? It needs the full layout.
+**The questions,** each for the fewest machines that could answer it:
+
+1. Do eight ingest nodes of one core carry 3.2 times as much as two? [They do](ingest-nodes.md#on-separate-machines), on 23 machines.
+2. Which delay of a hedge, and how many puts of a worker, suit a distributed store with a silent machine? [The present ones](distributed-minio.md#when-a-worker-hedges), on 36.
+3. With the later changes to sites, uploads and pulls, which targets hold in three runs, and what stands in the way of the others? That needs all 59.
+
+**What changed in the method.** A barrier starts each step once all machines are ready, so no night was lost, and one takes 160 s with its checks. The shard's copy is compared at a sixteenth of the sites, and the history checker saw 80 sites in all eight nights, and no violation.
+All gradients share a direction, and epsilon is 10^6, so the merge must add a step. At epsilon 8, one night of 100 / k contracts has no detectable signal. A site's copies are now also counted behind its link, without dropped packets.
+
+The rows are in the order in which they ran, on the same machines, which lack AVX-512. The first six ran at `bd852deb`, and the others at `db4244b0`, after a restart of all nodes. The last column counts the first 16 s.
+
+| Step | Median, s | Slowdown: median; p99; worst | Copies that arrived: median; most | Machines that lost over 20% to their hosts |
+| --- | --- | --- | --- | --- |
+| `releaser serve` | 11.3 | 1.05; **1.41**; 1.48 | 1.01; 1.06 | 3, up to 36% |
+| Every site pulls 84 MB | 26.1 | 1.08; **1.76**; 1.87 | | 2, up to 38% |
+| `releaser serve` | 12.8 | 1.08; **1.51**; 1.53 | 1.01; 1.16 | 6, up to 47% |
+| The same with the faults | 14.5 | 1.14; **1.92**; 2.04 | 1.02; **1.33** | 3, up to 49% |
+| Plain TCP with BBR, which carried 10.2 Gbit/s | 11.7 | 0.97; 1.48; 1.72 | | |
+| API | 21.3 | 1.81; **2.61**, or 2.14 on shared cores; 2.72 | 1.01; 1.16 | 1, at 26% |
+| `releaser serve` | 12.2 | 1.04; **1.42**; 1.56 | 1.01; 1.07 | 3, up to 51% |
+| With the faults | 13.4 | 1.06; **1.66**; 1.78 | 1.02; **1.34** | 2, up to 32% |
+| Pull | 24.7 | 1.08; **1.47**; 1.53 | | |
+| With the faults | 13.4 | 1.06; **1.55**; 1.96 | 1.01; **1.28** | 4, up to 34% |
+| With the faults, and a window of a sixth of the file | 14.1 | 1.17; 1.73; 1.91 | 1.01; 1.23 | 4, up to 40% |
+| Pull | 24.0 | 1.05; **1.42**; 1.53 | | 4, up to 43% |
+
+From the 46th second of the last two pulls, when only the links of 4 and 10 Mbit/s were still busy, other measurements loaded the vendor. Those links' slowdown stayed below 1.12.
+
+### Where the time goes
+
+The limits are those of the method: 8.9 s at the median, and 88.8 s on the slowest link. The columns are the third `serve` night, the second with faults, and the API's.
+
+| Half, 90% and all had finished, s | `serve` | Share until 90% | With faults | Share | API | Share | The site is |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up, first reading and the roster's proof | Before the send time | | Before it | | 0.65, 0.90, 0.96 | 0.6% | computing |
+| Totals to the gate, noise and replication | 0.02, 0.04, 0.10 | 0.0% | 0.02, 0.02, 0.06 | 0.0% | 7.2, 8.9, 10.4 | 6.9% | computing, and on disk |
+| Cosigning and entries | 0.69, 1.35, 1.85 | 0.9% | 0.66, 1.26, 2.10 | 0.8% | 7.8, 9.6, 11.3 | 0.6% | waiting for the vendor |
+| Chunks | 12.2, 87.0, 91.1 | 29.8% | 13.4, 88.7, 98.3 | 29.9% | 21.3, 95.9, 101.3 | 28.5% | sending |
+| Finished | | 69.3% | | 69.2% | | 63.2% | idle |
+
+| That `serve` night, seconds | Sites send, Gbit/s | CPU busy: sites; shard; ingest; store | Ingest machines send, Gbit/s | The store receives, Gbit/s |
+| --- | --- | --- | --- | --- |
+| 0 to 2 | 3.4 | 27%; 32%; 48%; 24% | 2.1 | 4.4 |
+| 2 to 8 | 9.5 | 31%; 15%; 64%; 41% | 9.3 | 21.0 |
+| 8 to 10 | 6.3 | 21%; 12%; 49%; 34% | 7.5 | 16.9 |
+| 10 to 14 | 2.6 | 12%; 7%; 25%; 16% | 2.9 | 6.8 |
+
+The site machines' disks were busy for 1 to 12% of the time. The vendor's link is full from 1.5 s until 7.5 s, and afterwards the sites' own links are. The long tail is 4 s.
+**The last sites** have 4 Mbit/s, and end within 3% of their limit, or 11% with faults. **The most slowed** have 150 or 250 ms. At 30 Mbit/s such a site takes 17 to 18 s against 12.5, and plain TCP takes up to 17.3.
+
+### What stands in the way
+
+- **`serve`: met twice, and missed once by 0.01,** with plain TCP at 1.48. In that night, hosts took 22 to 47% of three store machines, the workers sent each byte 1.3 times, and the uplinks stayed near 9 Gbit/s.
+- **Faults: the slowdown of 2 is met, but 1.25 copies are not.** In the three nights, 6, 3 and 2 sites exceeded that. Ten of those eleven had been reset, and one had lost its leader.
+  A reset loses the window, which is up to a quarter of the file, and the silent ingest machine loses up to 0.2 copies more. WINDOW_DECISION
+- **The pull: met twice** after [distant sites kept their connections](fleet-pull.md#the-window-on-a-full-link). Before, those of 30 Mbit/s and 250 ms had a median slowdown of 1.60, and afterwards of 1.28 and 1.23.
+- **The API: missed, and no better than in round 3.** The site machines are 99% busy for 7 s, and send nothing. A site uses 5.0 CPU seconds (releaser 1.0, leader 2.8, followers 1.2), and 17 share eight cores.
+  Of those, 1.5 fall into the upload, as under `serve`. The primitives take 0.8 on these processors. Even with the shared cores in the limit, the p99 is 2.14. It ran once.
+- **The merge: met.** One night took 50 and 71 s, for 16.5 and 16.1 GB. The merging machine received 3.3 Gbit/s, so two readings would take 69 s, and the target is 138. In the second, its host took a fifth of its time.
+  Both steps had the norm 3.61, and a cosine of 0.375 with the gradients' common direction, where noise alone gives 0.0002. No third merge ran.
+- **Not explained:** the 24 ingest workers' memory grew from 2.7 GiB to 7.4 in four nights, two merges and a pull, and after their restart to 5.2 in four nights and a pull.
+
+### 3,400 scripted sites
+
+17 machines ran 200 sites each, over unshaped links. Each cell has the seconds until the last receipt of three consecutive nights, against a target of 6.2.
+
+| Shards and witness groups | Machines for those | Seconds |
+| --- | --- | --- |
+| 4 of each | 3 | 11.4, 7.5, 5.6 |
+| 8 of each | 6 | 12.0, 6.7, 4.3 |
+
+**Only each third night meets it.** With four shards, their machines are 91% busy for the first 4 s. With eight, three of theirs were sampled, and are busy for only 2 s: all bytes have arrived after 4 s, and wait for the store.
+It [cannot take 1,700 such objects a second](distributed-minio.md#when-a-worker-hedges), and the workers then sent each byte 1.8 times in the first night, and 1.5 times in the second.
+A first night also opens the connections and creates each site's directories in the store, but why each night is faster than the previous one was not traced.
