@@ -178,13 +178,27 @@ The site machines' disks were busy for 1 to 12% of the time. The vendor's link i
 
 - **`serve`: met twice, and missed once by 0.01,** with plain TCP at 1.48. In that night, hosts took 22 to 47% of three store machines, the workers sent each byte 1.3 times, and the uplinks stayed near 9 Gbit/s.
 - **Faults: the slowdown of 2 is met, but 1.25 copies are not.** In the three nights, 6, 3 and 2 sites exceeded that. Ten of those eleven had been reset, and one had lost its leader.
-  A reset loses the window, which is up to a quarter of the file, and the silent ingest machine loses up to 0.2 copies more. WINDOW_DECISION
+  A reset loses the window, which is up to a quarter of the file, and the silent ingest machine loses up to 0.2 copies more.
+  [A smaller window](#a-window-of-a-sixth) met the target in its one night.
 - **The pull: met twice** after [distant sites kept their connections](fleet-pull.md#the-window-on-a-full-link). Before, those of 30 Mbit/s and 250 ms had a median slowdown of 1.60, and afterwards of 1.28 and 1.23.
 - **The API: missed, and no better than in round 3.** The site machines are 99% busy for 7 s, and send nothing. A site uses 5.0 CPU seconds (releaser 1.0, leader 2.8, followers 1.2), and 17 share eight cores.
   Of those, 1.5 fall into the upload, as under `serve`. The primitives take 0.8 on these processors. Even with the shared cores in the limit, the p99 is 2.14. It ran once.
 - **The merge: met.** One night took 50 and 71 s, for 16.5 and 16.1 GB. The merging machine received 3.3 Gbit/s, so two readings would take 69 s, and the target is 138. In the second, its host took a fifth of its time.
   Both steps had the norm 3.61, and a cosine of 0.375 with the gradients' common direction, where noise alone gives 0.0002. No third merge ran.
 - **Not explained:** the 24 ingest workers' memory grew from 2.7 GiB to 7.4 in four nights, two merges and a pull, and after their restart to 5.2 in four nights and a pull.
+
+### A window of a sixth
+
+Both uses of `MAX_WINDOW_FRACTION` in a delivery were replaced by 1 / 6. No site then exceeded 1.23 copies, and the p99 slowdown of 1.73 was within the range of the other nights.
+`benchmarks.shard_upload` timed its cost alternately, on two quiet machines of four cores for each cell. Cells have the seconds for 40 MiB, without each gate's first upload.
+
+| Link | Plain TCP | A quarter | A sixth | A quarter, behind nginx | A sixth |
+| --- | --- | --- | --- | --- | --- |
+| 100 Mbit/s, 250 ms | 6.0-6.1 | 5.5-5.6 | 5.8 | 5.8-5.9 | 5.9-6.1 |
+| 1,000 Mbit/s, 250 ms | 5.3-5.9 | 4.5-4.9 | 5.1-5.6 | 4.0-4.3 | 4.8-5.0 |
+| 1,000 Mbit/s, 20 ms | 0.55-1.2 | 0.7-0.9 | 0.8-0.9 | 0.8-1.2 | 0.9-1.0 |
+
+The last row leaves out a machine on which plain TCP took 1.2 to 2.2 s. **The quarter stays.** A sixth would cost a distant site 4 to 18% of every upload, and a file of 16 MiB more than twelve requests, to save 4 MB after a reset.
 
 ### 3,400 scripted sites
 
