@@ -134,16 +134,16 @@ class FileQuorum:
                 )
         return sizes
 
-    def find_delivered_sizes(self, snapshot: Snapshot, mirror: Mirror, start: int) -> CompleteSizes | None:
-        """Return `confirm_sizes` without its round, for leaves from `start` that this replica has just taken.
+    def find_delivered_sizes(self, key: str, previous: Mirror) -> CompleteSizes | None:
+        """Return `confirm_sizes` without its round, after this replica has just extended `previous`.
 
-        That needs a file among them that is still to come, and an earlier receipt for all files before them.
+        That needs a later file that is still to come, and an earlier receipt for all files of `previous`.
         """
-        key, rows = snapshot.key, self._store.files.list_missing_rows(snapshot.key, mirror.generation)
-        has_earlier_files = len(rows) < mirror.file_leaf_count
+        start, rows = previous.ledger.size, self._store.files.list_missing_rows(key, previous.generation)
         if not (rows and rows[0].leaf_index >= start and self._is_verified(key) and self._is_synced(key)):
             return None
-        if has_earlier_files and self._delivered_sizes.get((mirror.origin, mirror.log_id), 0) < start:
+        delivered_size = self._delivered_sizes.get((previous.origin, previous.log_id), 0)
+        if previous.file_leaf_count and delivered_size < start:
             return None
         return CompleteSizes(start, start)
 

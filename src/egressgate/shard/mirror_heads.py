@@ -51,7 +51,7 @@ class MirrorHeads:
             return shard.MirrorHead(size=0, checkpoint=None, receipt=None)
         head = shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=None)
         file_quorum = self._replica.file_quorum
-        sizes = previous and file_quorum.find_delivered_sizes(snapshot, mirror, previous.ledger.size)
+        sizes = previous and file_quorum.find_delivered_sizes(snapshot.key, previous)
         prefix_mirror = previous if previous and sizes else mirror  # It spares the reading of a record.
         sizes = sizes or (await file_quorum.confirm_sizes(snapshot))[mirror.origin]
         if sizes.majority == head.size:
