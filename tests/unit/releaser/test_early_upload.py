@@ -231,6 +231,24 @@ def test_day_waits_for_its_send_time_after_the_clock_steps_back(
     run_chunked_scenario(scenario)
 
 
+def test_clock_that_steps_forward_during_reading_does_not_block_the_event_loop(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        def read_clock() -> float:
+            read_counts[time_seconds := site.get_time_seconds()] += 1
+            return time_seconds + 1000 * INTERVAL_SECONDS * (time_seconds > START_TIME_SECONDS + 100)
+
+        async with run_scheduler(site, tmp_path, read_clock) as times:
+            await sleep_until(site, SEND_TIME + 5)
+            assert times[RELEASE.path] == {SEND_TIME}
+
+    read_counts = collections.Counter[float]()  # By virtual time, which passes only while the loop is idle.
+    delay_reading(monkeypatch, 20)
+    run_chunked_scenario(scenario)
+    assert max(read_counts.values()) < 100
+
+
 def test_gate_of_0_6_0_gets_the_totals_at_the_send_time(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as times:

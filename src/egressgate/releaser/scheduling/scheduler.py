@@ -8,7 +8,6 @@ the send time. The gate's ledger says which days are released.
 
 import asyncio
 import datetime
-import itertools
 import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
@@ -200,10 +199,11 @@ class Scheduler:
     ) -> None:
         """If reading overruns, each later send time gets the same checks."""
         await has_started_day.wait()
-        for time_seconds in itertools.count(send_time_seconds, self._config.retry_interval_seconds):
-            await self._request_path_checks(client, time_seconds)
-            if not await self._sleep_until(time_seconds + self._lead_seconds):
+        while True:
+            await self._request_path_checks(client, send_time_seconds)
+            if not await self._sleep_until(send_time_seconds + self._lead_seconds):
                 return
+            send_time_seconds = self._find_send_time(max(send_time_seconds, self._get_time_seconds()))
 
     async def _request_path_checks(self, client: ReleaseClient, send_time_seconds: int) -> None:
         """The vendor sees each check, so one whose time has passed is omitted."""
