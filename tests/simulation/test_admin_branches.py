@@ -182,13 +182,22 @@ def test_audit_reports_a_superseded_branch_with_other_keys_as_a_fork_of_the_log(
     assert "signed two histories" in details["roster-fork"]
 
 
-def test_audit_verifies_the_reads_under_a_superseded_branch_of_several_rosters(monkeypatch):
-    report = audit_superseded_branch(monkeypatch, "rotate-replicas 01")
-    assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
+# Only a generation that the selected chain lacks is read under the shard's own branch.
+BRANCH_SUCCESSOR_STEPS = "down shard-0; release 1; restore empty gate; up; recover"
 
 
-def test_audit_verifies_the_reads_under_a_superseded_branch_of_many_rosters(monkeypatch):
-    report = audit_superseded_branch(monkeypatch, "; ".join(["rotate-replicas 012"] * 8))
+@pytest.mark.parametrize("rotations", [["01"], ["012"] * 8], ids=["several", "many"])
+def test_audit_verifies_the_reads_under_a_superseded_branch_of_rosters(monkeypatch, rotations):
+    create_client, branch_lengths = Outbound._create_note_client, []
+
+    def create_recorded_client(outbound, via, note, description, earlier_notes=()):
+        branch_lengths.append(len(earlier_notes))
+        return create_client(outbound, via, note, description, earlier_notes)
+
+    monkeypatch.setattr(Outbound, "_create_note_client", create_recorded_client)
+    rotation_steps = "; ".join(f"rotate-replicas {node_ids}" for node_ids in rotations)
+    report = audit_superseded_branch(monkeypatch, f"{rotation_steps}; {BRANCH_SUCCESSOR_STEPS}")
+    assert max(branch_lengths) >= len(rotations)
     assert "unverifiable-send" not in [each["check"] for each in report["warnings"]]
 
 
@@ -201,9 +210,7 @@ def test_audit_verifies_the_reads_of_a_branch_through_a_relay(monkeypatch):
         return create_client(outbound, via, note, description, earlier_notes)
 
     monkeypatch.setattr(Outbound, "_create_note_client", create_relayed_client)
-    # Only a generation that the selected chain lacks is read under the shard's own branch.
-    successor_steps = "down shard-0; release 1; restore empty gate; up; recover"
-    report = audit_superseded_branch(monkeypatch, f"rotate-replicas 01; {successor_steps}")
+    report = audit_superseded_branch(monkeypatch, f"rotate-replicas 01; {BRANCH_SUCCESSOR_STEPS}")
     checks = {each["check"] for each in report["warnings"] + report["violations"]}
     assert relay_ids and checks.isdisjoint({"unverifiable-send", "undecided-send", "unjustified-send"})
 

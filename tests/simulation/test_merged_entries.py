@@ -9,6 +9,7 @@ from tests.simulation.admin.schedule import run_steps
 from tests.simulation.admin.simulation import Simulation
 from tests.simulation.admin.spend_check import check_lifetime_spend, compute_sent_rho
 from tests.simulation.admin.steps import parse_steps
+from tests.support.known_issues import mark_known_issue, require_promise
 
 
 def run_with_command(monkeypatch, steps: str, *arguments: str) -> list[CommandResult]:
@@ -96,19 +97,28 @@ def test_recovery_reads_the_usage_without_the_auditor_key(simulation: Simulation
     assert actions.audit_site(simulation).exit_code == 0
 
 
-@pytest.mark.parametrize("last_step", ["merge", "merge; close"], ids=["open", "closed"])
-def test_audit_accuses_no_vendor_after_a_successor_that_skipped_the_usage(last_step: str) -> None:
-    @run_check_after(LOST_MERGE_STEPS.replace("merge", last_step))
-    def check_audit(simulation: Simulation) -> None:
-        assert simulation.run_as("owner", "gate", "recover", "--skip-model-log").output["successor"]
-        assert actions.recover_gate(simulation).exit_code == 0
-        result = actions.audit_site(simulation)
-        # The stop that replaces the lost closure forks the restored log, which audits rightly report.
-        assert result.exit_code == (last_step != "merge") and "usage" not in str(result.output["violations"])
-        assert result.exit_code or "usage-lost" in str(result.output["warnings"])
-        assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+def audit_after_skipping_the_usage(simulation: Simulation) -> CommandResult:
+    assert simulation.run_as("owner", "gate", "recover", "--skip-model-log").output["successor"]
+    assert actions.recover_gate(simulation).exit_code == 0
+    result = actions.audit_site(simulation)
+    assert simulation.run_as("owner", "gate", "recover").exit_code == 0
+    return result
 
-    check_audit()
+
+@run_check_after(LOST_MERGE_STEPS)
+def test_audit_is_proven_after_a_successor_that_skipped_the_usage(simulation: Simulation) -> None:
+    result = audit_after_skipping_the_usage(simulation)
+    assert result.exit_code == 0, result.output["violations"]
+    assert "usage-lost" in str(result.output["warnings"])
+
+
+@mark_known_issue("the stop that replaces the lost closure is logged before the log halts, and forks it")
+@run_check_after(LOST_MERGE_STEPS.replace("merge", "merge; close"))
+def test_audit_is_proven_after_a_closed_successor_that_skipped_the_usage(simulation: Simulation) -> None:
+    result = audit_after_skipping_the_usage(simulation)
+    checks = {violation["check"] for violation in result.output["violations"]}
+    assert checks <= {"fork", "receipt-root", "unjustified-send"}
+    require_promise(result.exit_code == 0, checks)
 
 
 @run_check_after(

@@ -42,7 +42,7 @@ async def test_spend_of_two_receipted_branches_adds_up(site, session) -> None:
     restore_hosts(site.gates, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
-    assert ledger.earlier_rho >= 2 * ledger.period.rho_cap
+    assert ledger.earlier_rho == 2 * ledger.period.rho_cap
 
     # The next successor reads the same conflicting branch, and must not add its spend again.
     await asyncio.sleep(30)
@@ -70,7 +70,7 @@ async def check_branch_within_the_receipted_size(site, session, gate_run_count: 
     restore_hosts(site.shards, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
-    assert ledger.earlier_rho >= 2 * ledger.period.rho_cap and ledger.budget == BUDGET
+    assert ledger.earlier_rho == 2 * ledger.period.rho_cap and ledger.budget == BUDGET
 
 
 @simulate_owner
@@ -122,7 +122,7 @@ async def test_spend_of_a_branch_that_returns_after_the_recovery_is_added(site, 
     restore_hosts(site.shards, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
-    assert ledger.earlier_rho >= 2 * ledger.period.rho_cap
+    assert ledger.earlier_rho == 2 * ledger.period.rho_cap
 
 
 @simulate_owner
@@ -141,7 +141,7 @@ async def test_spend_of_a_refilled_branch_adds_to_the_forfeit_of_a_lost_branch(s
     restore_hosts(site.shards, branch_backups)
     await recover_log(session)
     ledger = await site.fetch_ledger()
-    assert ledger.earlier_rho >= 2 * ledger.period.rho_cap
+    assert ledger.earlier_rho == 2 * ledger.period.rho_cap
 
 
 @pytest.mark.parametrize("lost_run_count", [0, 1])
@@ -160,6 +160,14 @@ def test_late_entries_within_the_declared_end_cost_nothing(lost_run_count: int, 
         restore_hosts(site.shards, late_backups)
         assert (await recover_log(session)).successor is None
         assert (await site.fetch_ledger()).earlier_rho == earlier_rho
+        # The next successor forfeits the period once, and does not count them as another branch.
+        await asyncio.sleep(30)
+        backups = take_backups(site.gates + site.shards)
+        await submit_resume(session, None)
+        restore_hosts(site.gates + site.shards, backups)
+        assert (await recover_log(session)).successor is not None
+        ledger = await site.fetch_ledger()
+        assert ledger.earlier_rho == ledger.period.rho_cap
 
     run_scenario(tmp_path)
 
