@@ -1,7 +1,5 @@
 """Open bugs that follow a restore. Each test asserts the promised behaviour, and is expected to fail."""
 
-import pytest
-
 from egressgate.owner.client import Owner
 from egressgate.transport.config import load_signing_keys
 from tests.simulation.admin import actions
@@ -44,29 +42,6 @@ def test_recovery_counts_a_branch_that_no_source_holds(simulation: Simulation) -
 @run_check_after("backup a; budget 12 quarter; release 2; release 4; restore a gate shard-0 owner")
 def test_recovery_counts_the_spend_under_a_lost_budget(simulation: Simulation) -> None:
     check_recovered_spend(simulation)
-
-
-@mark_known_issue("a successor takes its limits and its retention from the sources only at its start")
-@pytest.mark.parametrize(
-    ("step", "field", "holder"),
-    [
-        ("budget 1 quarter", "budget", "gate"),
-        ("lifetime-cap 8", "lifetime_cap", "gate"),
-        ("retain 10", "retention_days", "shard-0"),
-    ],
-)
-def test_recovery_applies_a_setting_that_returns_after_the_successor(
-    step: str, field: str, holder: str
-) -> None:
-    @run_check_after(f"backup a; {step}; backup b; restore a gate shard-0 owner; recover; wait 5")
-    def check_setting(simulation: Simulation) -> None:
-        earlier_value = simulation.run_as("owner", "policy", "show").output[field]
-        actions.restore_backup(simulation, "b", holder)
-        assert actions.recover_gate(simulation).exit_code == 0
-        value = simulation.run_as("owner", "policy", "show").output[field]
-        require_promise(value != earlier_value, f"{field} is still {value}")
-
-    check_setting()
 
 
 @mark_known_issue("a disk snapshot has no restore record, so the gate does not wait for the owner's archive")

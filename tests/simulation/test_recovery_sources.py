@@ -195,7 +195,7 @@ def test_recovery_counts_a_lost_budget_that_the_owner_states(simulation: Simulat
     check_lifetime_spend(simulation, compute_sent_rho(simulation))
 
 
-@pytest.mark.parametrize("holder", ["owner", "gate"])
+@pytest.mark.parametrize("holder", ["owner", "gate", "shard-0"])
 def test_command_that_returns_after_a_bounded_successor_needs_a_full_one(holder: str) -> None:
     @run_check_after(
         "backup a; budget 12 quarter; release 0; backup b; restore a gate shard-0 owner; recover"
@@ -210,6 +210,33 @@ def test_command_that_returns_after_a_bounded_successor_needs_a_full_one(holder:
         assert simulation.run_as("owner", "policy", "show").output["is_paused"]
 
     check_veto()
+
+
+@pytest.mark.parametrize("holder", ["gate", "shard-0"])
+@pytest.mark.parametrize(
+    ("step", "field", "expected_epsilon"),
+    [
+        ("budget 1 quarter", "budget", "1"),
+        ("lifetime-cap 8", "lifetime_cap", "8"),
+        ("retain 10", "retention_days", None),
+    ],
+)
+def test_returned_limit_applies_and_returned_retention_is_reported(
+    holder: str, step: str, field: str, expected_epsilon: str | None
+) -> None:
+    @run_check_after(f"backup a; {step}; backup b; restore a gate shard-0 owner; recover; resume; wait 5")
+    def check_setting(simulation: Simulation) -> None:
+        assert simulation.counts["bounded successors"] == 1
+        actions.restore_backup(simulation, "b", holder)
+        successor = actions.recover_gate(simulation).output["successor"]
+        policy = simulation.run_as("owner", "policy", "show").output
+        assert successor["forfeited_until"] and policy["is_paused"]
+        assert (policy[field] and policy[field]["epsilon"]) == expected_epsilon
+        assert expected_epsilon or successor["differing_settings"] == [field]
+        assert actions.recover_gate(simulation).output["successor"] is None
+        assert actions.audit_site(simulation).output["violations"] == []
+
+    check_setting()
 
 
 def test_recovery_closes_a_window_that_a_restored_gate_released_in_an_ended_generation() -> None:

@@ -16,7 +16,7 @@ def build_start(ledger: SiteLedger, *lost_actions: Action) -> StartSuccessor:
         lifetime_cap=ledger.lifetime_cap,
         plan_sha256=compute_payload_digest(ledger.plan or b""),
         is_closed=ledger.is_closed,
-        forfeit=build_forfeit([ledger], ledger if ledger.period else None, lost_actions),
+        forfeit=build_forfeit(ledger, ledger if ledger.period else None, lost_actions),
     )
 
 

@@ -79,6 +79,8 @@ class GateFacts(Message, frozen=True, kw_only=True):
     statements: tuple[SourceStatement, ...]  # Of the witnesses, the present shard and each former shard.
     # Read after every head. None unless a replica majority and a witness quorum agree on it.
     time_seconds: int | None
+    # Of the commands that a bounded forfeit took for releases, if the gate or its shard has regained them.
+    returned_actions: tuple[Action, ...] = ()
     previewed_count: int = 0  # With `previews_refill`: the entries that a refill would copy.
     roster_notes: RosterNotes = ()  # The selected chain, which a successor extends.
     blocking_chains: tuple[RosterNotes, ...] = ()  # Witnesses' branches that the successor must supersede.

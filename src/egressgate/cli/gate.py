@@ -236,7 +236,7 @@ def _describe_cost(successor: Successor) -> str:
         lines.append(f"Nothing bounds the lost spend: {reasons}.")
         lines.append("Every unmerged release is withdrawn, and no limit exceeds the gate's or the archive's.")
     if names := ", ".join(successor.differing_settings or ()):
-        lines.append(f"The gate and the archive differ in: {names.replace('_', ' ')}.")
+        lines.append(f"The surviving commands differ in: {names.replace('_', ' ')}.")
     if names := ", ".join(successor.unacknowledged_commands or ()):
         lines.append(f"The gate never acknowledged the last {names}. Repeat any change that is missing.")
     if {"erase", "set-retention"}.intersection(successor.unacknowledged_commands or ()):

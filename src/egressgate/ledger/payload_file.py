@@ -93,10 +93,6 @@ class PayloadFile(ChunkList, frozen=True, kw_only=True):
                 "payload-digest", "the chunks do not match the digest of the whole payload"
             )
 
-    def verify_payload(self, data: bytes) -> None:
-        if len(data) != self.size_bytes or describe_payload(data) != self:
-            raise VerificationError("payload-digest", "a payload does not match its size and digests")
-
 
 def _build_mismatch_error(start: int, size_bytes: int) -> VerificationError:
     detail = f"{size_bytes} bytes from chunk {start} do not match the payload's size and chunk digests"

@@ -80,13 +80,21 @@ class MirrorCopier:
 
     async def iterate_later_pages(self, chain: RosterChain) -> AsyncIterator[Draft[Any]]:
         """Yield the verified pages that follow the log's last entry in the shard of `chain`."""
-        outbound, state = self._replica.outbound, self._store.state
+        start = self._store.state.size
         for generation in range(self._store.generation, chain.roster.generation + 1):
-            while (page := await outbound.fetch_mirror_page(chain, generation, state.size)).leaves:
-                _verify_page(chain, generation, draft := Draft(state), page)
+            async for draft in self.iterate_pages(chain, generation, start):
                 yield draft
-                state = draft.state
-            state = SiteLedger()
+            start = 0
+
+    async def iterate_pages(
+        self, chain: RosterChain, generation: int, start: int
+    ) -> AsyncIterator[Draft[Any]]:
+        """Yield the shard's verified pages that follow the log's first `start` entries of `generation`."""
+        outbound, state = self._replica.outbound, await self._replay_prefix(generation, start)
+        while (page := await outbound.fetch_mirror_page(chain, generation, state.size)).leaves:
+            _verify_page(chain, generation, draft := Draft(state), page)
+            yield draft
+            state = draft.state
 
     async def discard_leaves(self, generation: int, size: int) -> None:
         """Remove the leaves of `generation` from index `size`, which must have no receipt."""

@@ -97,6 +97,7 @@ class Refiller:
         self._lock = asyncio.Lock()
         self._copier = MirrorCopier(replica)
         self.iterate_later_pages = self._copier.iterate_later_pages
+        self.iterate_pages = self._copier.iterate_pages
         self.lacks_keys = replica.key_check.lacks_keys
         self._last_refill = Refill()
         self._refill_publisher: Publisher[Any] | None = None  # Identifies the term of the last refill.

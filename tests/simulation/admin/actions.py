@@ -378,7 +378,7 @@ def recover_gate(simulation: Simulation, option: str = "", *flags: str) -> Comma
         "restore any newer archive" in _get_advice(result) and simulation.counts["restores of owner"]
     )
     if lacks_roster or (
-        may_skip and re.search("(it answers|newer archive), or pass --skip-model-log", _get_advice(result))
+        may_skip and "retry when it answers, or pass --skip-model-log" in _get_advice(result)
     ):
         result = simulation.run_as("owner", *(arguments := (*arguments, "--skip-model-log")))
     # The runbook's step for a shard that has started since the witnesses were lost.

@@ -83,7 +83,7 @@ def test_second_successor_does_not_forfeit_one_period_twice() -> None:
 
 def test_successor_of_a_log_that_is_wholly_lost_has_no_lifetime_budget_left() -> None:
     log = create_capped_log("20")
-    forfeit = build_forfeit([SiteLogBuilder().ledger], None, [log.ledger.budget, build_cap("20")])
+    forfeit = build_forfeit(SiteLogBuilder().ledger, None, [log.ledger.budget, build_cap("20")])
     begin_successor(log, replace(build_start(log.ledger), forfeit=forfeit))
     assert log.ledger.compute_remaining_lifetime_rho() == 0
 

@@ -11,6 +11,11 @@ from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery.preview import Preview, replay_shard_entries
 from egressgate.gate.recovery.proven_prefix import replay_proven_prefix
 from egressgate.gate.recovery.refill import accept_archive, verify_lost_chains
+from egressgate.gate.recovery.returned_commands import (
+    build_veto_head,
+    fetch_returned_actions,
+    list_returned_actions,
+)
 from egressgate.gate.recovery.sources import Source, halt_for_sources, read_witnesses, state_shards
 from egressgate.gate.unconfirmed_end import commit_end_status, has_unconfirmed_end
 from egressgate.gate.vetoes import list_halting_heads
@@ -35,6 +40,10 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
     with refiller.limit_witness_calls() if query.skips_lost_witnesses else contextlib.nullcontext():
         shard_heads = await refiller.read_shards(archived, ShardOptions(lost_chains), earlier_shards)
         shards = state_shards(log, archived, shard_heads, may_skip=query.skips_former_shard)
+        if shard_actions := await fetch_returned_actions(
+            log, refiller.select_chain(archived), shard_heads[0]
+        ):
+            shards.append(Source(SourceKind.SHARD, "the shard's late entries", [build_veto_head(log)]))
         other_heads = [*query.owner_heads, *(head.stated for shard in shards for head in shard.heads)]
         witnesses, reports = await read_witnesses(
             log,
@@ -81,6 +90,7 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
         withdrawals=list(preview.withdrawals),
         proven_ledger=proven[0],
         later_actions=proven[1],
+        returned_actions=(*list_returned_actions(log), *shard_actions),
         previewed_count=preview.copied_count,
         statements=(witnesses.build_statement(rosters), *(shard.build_statement() for shard in shards)),
         time_seconds=time_seconds,

@@ -7,10 +7,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from egressgate.api.recovery_facts import LogRelation, SourceKind, SourceStatement, SourceStatus, StatedHead
-from egressgate.api.recovery_heads import find_bounded_range, truncate_root
+from egressgate.api.recovery_heads import truncate_root
 from egressgate.errors import UnavailableError
 from egressgate.gate.periods import GateLog
-from egressgate.gate.recovery.proven_prefix import list_actions
+from egressgate.gate.recovery.returned_commands import build_veto_head, list_returned_actions
 from egressgate.gate.recovery.witness_heads import (
     compare_witnessed_head,
     list_contradicted_heads,
@@ -108,12 +108,8 @@ def _list_ended_heads(log: GateLog) -> list[SourceHead]:
         ):
             stated = replace(stated, relation=LogRelation.FORKED)
         heads.append(SourceHead(stated, fork_index or 0))
-    if (bounded := find_bounded_range(log.store.state)) is not None:
-        store, generation = log.store, log.store.generation - 1
-        indexes = range(bounded.start, min(bounded.stop, store.heads[generation].witnessed_size))
-        entries = (store.state.decode_entry(store.read_leaf(generation, index)[0].entry) for index in indexes)
-        if list_actions(entries):
-            heads.append(SourceHead(compare_head(log, generation, TreeHead(bounded.stop + 1, UNKNOWN_ROOT))))
+    if list_returned_actions(log):
+        heads.append(build_veto_head(log))
     return heads
 
 

@@ -127,7 +127,7 @@ async def assess_sources(
         facts, settings.accepted_branches, skips_model_log=settings.skips_model_log
     )
     lost_withdrawals = sources.list_lost_withdrawals(facts)
-    actions = [*facts.later_actions, *sources.audited_actions]
+    actions = [*facts.later_actions, *facts.returned_actions, *sources.audited_actions]
     actions += _list_archived_actions(session.archive, facts, sources.diverged_sequence)
     if settings.highest_epsilon is not None:
         budgets = [facts.ledger.newest_budget, *actions]

@@ -248,7 +248,7 @@ def _build_full_successor(
     if ledger.budget is None and not any(isinstance(action, SetBudget) for action in actions):
         raise RefusedError("no source has a budget; restore the owner's archive_directory from a backup")
     forfeit = build_forfeit(
-        [ledger],
+        ledger,
         proven,
         actions,
         omitted_rho=compute_earlier_rho_increase(proven, actions) if proven else 0,

@@ -21,7 +21,7 @@ from egressgate.privacy.accounting import compute_rho_cap
 
 
 def build_forfeit(
-    ledgers: Sequence[SiteLedger],
+    ledger: SiteLedger,
     receipted: SiteLedger | None,
     later_actions: Sequence[Action],
     omitted_rho: int = 0,
@@ -30,11 +30,11 @@ def build_forfeit(
 ) -> Forfeit:
     """Return the forfeit for a log whose entries may have branched off anywhere after `receipted`.
 
-    `ledgers` are the newest states that survive. `later_actions` were logged or signed after `receipted`.
+    `ledger` is the newest state that survives. `later_actions` were logged or signed after `receipted`.
     At least one of them has a budget. `omitted_rho` is known spend that `receipted` does not count.
     So is the rho of each branch charge, in any source, that `receipted` lacks.
     """
-    ledgers = [*ledgers, *([receipted] if receipted else [])]
+    ledgers = [ledger, receipted] if receipted else [ledger]
     starts = [each for each in later_actions if isinstance(each, StartSuccessor)]
     forfeits = [start.forfeit for start in starts]
     limits = [

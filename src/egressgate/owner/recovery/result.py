@@ -20,7 +20,7 @@ class Successor(msgspec.Struct, frozen=True, kw_only=True):
     full_forfeit_reasons: tuple[str, ...] | None = None  # Empty if the evidence bounds the lost spend.
     restored_command_count: int | None = None  # The archive's commands that the gate had lost.
     unacknowledged_commands: tuple[str, ...] | None = None  # The types of those that do not carry over.
-    differing_settings: tuple[str, ...] | None = None  # The gate and the archive differ in these.
+    differing_settings: tuple[str, ...] | None = None  # The surviving commands differ in these.
 
 
 class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

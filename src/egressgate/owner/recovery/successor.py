@@ -1,6 +1,7 @@
 """The commands with which a successor log begins: the gate's policy, and the archive's confirmed commands."""
 
 import datetime
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from decimal import Decimal
@@ -10,7 +11,7 @@ from egressgate.api.recovery_facts import GateFacts
 from egressgate.errors import RefusedError
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.commands import Action, SetBudget, SetRetention, StartSuccessor
+from egressgate.ledger.commands import Action, SetBudget, SetLifetimeCap, SetRetention, StartSuccessor
 from egressgate.ledger.erasure import ErasurePolicy
 from egressgate.ledger.formats import LOG_FORMAT
 from egressgate.ledger.log_state import compute_payload_digest
@@ -19,7 +20,7 @@ from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.recovery.decision import BoundedSuccessor, FullSuccessor
 from egressgate.owner.recovery.strictest_limits import combine_budgets, combine_guarantees
 
-_Limit = TypeVar("_Limit", SetBudget, commands.SetLifetimeCap)
+_Limit = TypeVar("_Limit", SetBudget, SetLifetimeCap)
 
 
 class _Candidate(NamedTuple):
@@ -95,16 +96,22 @@ def draft_successor(
         ):
             withdrawals.add(withdrawal)
 
+    # The owner may have replaced a returned command since. So it only lowers a limit, and erases nothing.
+    returned = {type(action): action for action in facts.returned_actions}
     values: dict[str, list[Any]] = {
-        "budget": _list_limits(ledger.newest_budget, candidates, SetBudget),
+        "budget": _list_limits([ledger.newest_budget, returned.get(SetBudget)], candidates, SetBudget),
         "lifetime_cap": [
             combine_guarantees([cap])  # It omits `earlier_rho`, which the forfeit counts.
-            for cap in _list_limits(ledger.lifetime_cap, candidates, commands.SetLifetimeCap)
+            for cap in _list_limits(
+                [ledger.lifetime_cap, returned.get(SetLifetimeCap)], candidates, SetLifetimeCap
+            )
         ],
         "plan": [ledger.newest_plan, policy.plan],
         "retention_days": [ledger.erasure_policy.retention_days, policy.erasure_policy.retention_days],
         "replay_key": [ledger.replay_key, policy.replay_key],
     }
+    if isinstance(retention := returned.get(SetRetention), SetRetention):
+        values["retention_days"] += [retention.days, policy.erasure_policy.retention_days or math.inf]
     if isinstance(decision, BoundedSuccessor):
         start, plan, values = decision.start, decision.plan, {}
     else:
@@ -148,9 +155,9 @@ def get_shared_command_position(ledger: SiteLedger, diverged_sequence: int | Non
 
 
 def _list_limits(
-    logged: _Limit | None, candidates: Sequence[_Candidate], limit_type: type[_Limit]
+    logged: Sequence[Action | None], candidates: Sequence[_Candidate], limit_type: type[_Limit]
 ) -> list[_Limit]:
-    """Return the gate's limit, the archive's last confirmed one, and each that may have replaced it."""
+    """Return the `logged` limits, the archive's last confirmed one, and each that may have replaced it."""
     limits: list[_Limit] = []
     for _, copy, is_confirmed in candidates:
         actions: list[Action | None] = [action := copy.command.action]
@@ -158,14 +165,14 @@ def _list_limits(
             actions = [action.next_budget or action.budget, action.lifetime_cap]
         if matches := [limit for limit in actions if isinstance(limit, limit_type)]:
             limits = matches if is_confirmed else limits + matches
-    return [limit for limit in (logged, *limits) if isinstance(limit, limit_type)]
+    return [limit for limit in (*logged, *limits) if isinstance(limit, limit_type)]
 
 
 def _build_full_start(
     ledger: SiteLedger,
     policy: _CarriedPolicy,
     budgets: Sequence[SetBudget],
-    lifetime_caps: Sequence[commands.SetLifetimeCap],
+    lifetime_caps: Sequence[SetLifetimeCap],
     decision: FullSuccessor,
 ) -> StartSuccessor:
     if not budgets:
