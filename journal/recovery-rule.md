@@ -85,18 +85,28 @@ What went is the merging of sources and the charging of late branches. What stay
 
 ## Outside the fault model
 
-In each pair, every party that can be reached has the same state, but the right answers differ. The second answer is what the product gives.
+In each pair, every party that the deciding node or command can ask has the same state, but the right answers differ. The second answer is what the product gives.
+An independent reviewer (a model) agrees with these four. The first two assume that the releaser is no source: it saw the lost acknowledgements, but often runs on another machine.
 
 | Known issue | History that needs an action | History that needs none |
 | --- | --- | --- |
 | A window is noised again | A release that no audit or merge saw, and then a restore of the gate, its shard and its witnesses | The same restore, without the release |
-| A withdrawn window is sent | A withdrawal, and then a restore of the gate, the shard, the witnesses and the archive. A gate does not read the model log | The same restore, without the withdrawal |
 | A higher budget is omitted | A raise and a release, and then a restore of the gate, the shard and the archive. The witnesses hold sizes and roots, whose entries nobody has | Releases in place of those entries |
-| A lost setting has no effect | The same with a lower limit. After a bounded forfeit, its return to the archive or the gate vetoes. Only the archive's then lowers a limit | The same |
-| A stop is undone | A stop without witnesses, and then a restore of disk snapshots. Only the owner's command can read the archive | A reboot of all replicas at the time of the snapshots |
-| An erased payload is sent | An erasure, and then a restore of the gate's snapshots, the shard and the witnesses | A reboot of all three at that time |
 | Another first roster is accepted | A thief of the first owner key, after the witnesses and the shard lost the log | The site's own first roster, when it joins |
 | A revoked certificate can stop releases | A revocation, and then a restore of a gate without `tls/revocations.json` that reaches nobody | The same outage, without the revocation. A stop must work then |
+
+It rejected the other claims:
+
+| Known issue | Objection | State |
+| --- | --- | --- |
+| A withdrawn window is sent, a stop is undone, an erased payload is sent | The model log or the archive has the fact, and `gate recover` finds it. Only the gate cannot tell the histories apart. The stop needs no more than the gate's own restore | Open. A gate that waited for its owner after every reboot of all replicas would close them |
+| A lost setting has no effect | Once it has returned, the gate or the shard has the fact | Closed. A command among the entries that a bounded forfeit took for releases vetoes, in the archive, the gate or the present shard |
+| Another first roster, at a shard | It had no pair, and the witnesses have the true roster | Open |
+| The middle of a forfeited branch is charged again | Its expected failure was retired, but the history still fails | Open |
+| A closed successor's audits fail | Its new test accepted the violations that 0.6.0 reports too: `fork`, `receipt-root` and `unjustified-send` | Open. The cause is the repeated stop, and not the usage |
+
+A returned budget or lifetime cap can only lower the full successor's. A returned retention period is only reported, because the owner may have replaced it since, and an erasure is irreversible.
+Only the last forfeit is examined, and only by `gate recover`. After a full one, the owner has restated the policy, so a returned setting changes nothing.
 
 ## Limits
 
