@@ -194,8 +194,12 @@ class Merger:
         self, label: str, timeout_seconds: float, is_quorum_up: bool = False
     ) -> VersionResult | None:
         """Return None if the merge raised an error."""
+        started_at = time.time()
         with record_failure(self._recorder, VENDOR):
-            return await self.merge_or_raise(label, timeout_seconds, is_quorum_up)
+            try:
+                return await self.merge_or_raise(label, timeout_seconds, is_quorum_up)
+            except UnavailableError as error:  # The history has no event for it.
+                print(f"merge {label} of {started_at:.1f} failed at {time.time():.1f}: {error}", flush=True)
         return None
 
     async def merge_or_raise(
