@@ -218,4 +218,21 @@ Fault-free nights took 0.59 s at the median and up to 1.12 s, so this run checks
 | --- | --- | --- | --- | --- | --- |
 | 180 s | 10, 4, 2 | 1 | Not kept | 4.1 | 23, all of one scheduled site's days of the previous quarter, for which the benchmark's budget had no spare runs |
 | 180 s, with spare runs | 2, 8, 6 | 6 | 6,161 | 4.9 | 0. Only the final merge finished, at a load average of up to 190 |
-| 150 s, later code | 2, 4, 1 | 1 | 5,922 | **9.7** | 14: [12 stalls](open-leads.md#left-open-by-the-work-on-070), an injector that found no foreign disk, and a `model verify` of 5,791 releases that outlasted its 15 s |
+| 150 s, later code | 2, 4, 1 | 1 | 5,922 | **9.7** | 14: [12 stalls](#the-stall-and-the-unfinished-merges), an injector that found no foreign disk, and a `model verify` of 5,791 releases that outlasted its 15 s |
+
+### The stall and the unfinished merges
+
+An independent tester (a model) traced that run. **Wrong guess: the moves and the broken paths.** They hit other gates and another shard. Ten of the stalled calls were for the same 40 keys of one site, because its burst had found no unused key.
+The gate had the receipt 0.6 s after the commit, and the calls returned 7.7 to 8.6 s after that. Each reads its input, and downloads and decodes 20 files, in the process that runs three sites' clients.
+Ten such calls alone take 1.6 to 4.0 CPU seconds, and 1.5 to 2.4 s at a load average of 40, also after the leader's connections are forgotten. So that process was the probable cause, at a load average of 80. The stall itself was not reproduced.
+
+Merges were repeated in a further run, at a load average of about 55. Two run at once in such a process, with a timeout of 20 s.
+
+| Merge | Releases, half of them with a file | Seconds |
+| --- | --- | --- |
+| The first pair, during faults | 1,870 | 16.6 and 17.8 |
+| Two later pairs, each soon after a loss of the model log | The backlog since the first | Expired |
+| One after the faults | 4,151 | 12.5 |
+| One on the loopback, in a cluster without load | 1,440 | 2.7 |
+
+So merges do finish during faults, but the timeout barely covers one interval's files, and the backlog grows after the first that expires. Whether the later pairs also waited for `model recover` was not separated.

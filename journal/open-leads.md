@@ -27,8 +27,8 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Part | Lead |
 | --- | --- |
 | Load check | One run with worker faults had 41 violations. The 30 that were read were stalls of 5 to 11 s in one burst. A run with one driver process for each site and other faults had none. Three more runs had none: the longest wait was 2.9 s with one driver and proxy process for all sites, and 1.2 and 1.6 s with one for each. So that process is the probable cause |
-| Load check | One of three runs on emulated hosts, at a load average of 80, stalled one site's releases for 8.1 to 9.7 s and another's for 6.0 s. The first began just after three of the vendor's nodes had moved, during forgotten connections and a pair of broken paths, and ended with that pair. It was not traced. In that run and another, no merge finished within its 20 s during the faults |
-| Starvation | A shard at [a fiftieth of its speed](starved-shard.md#what-remains) collapses. On one shared core, a `releaser serve` whose days were all held back once stopped logging, and ignored SIGTERM for 60 s. 36 further such processes and 11,000 readings of those days did not repeat it |
+| Load check | [A stall of 9.7 s](fault-matrix.md#the-stall-and-the-unfinished-merges) was between a gate and its clients, whose process was probably short of CPU time. A burst that has no unused key repeats a batch of up to 40. A merge reads only four narrow files at once from a shard, and an expired one keeps none. An operator's warning that "the model log has not listed" something has no cause after a timeout |
+| Starvation | A shard at [a fiftieth of its speed](starved-shard.md#what-remains) collapses. On one shared core, a `releaser serve` whose days were all held back once stopped logging, and ignored SIGTERM for 60 s. 36 further such processes and 11,000 readings of those days did not repeat it. [A possible cause](bugs/clock_step_blocks_scheduler.md) is fixed. By its code, it also waits at exit for a thread that a hung mount blocks |
 | Uploads | While forwarding is slow, gates repeat about 9% of their bytes. Each small release during an upload makes the gate probe that upload's files again. Beside other traffic, two of seven uploads took three times the median. After a route's round trip has grown, an open connection is [up to four times as slow](upload-pacing.md#an-independent-test) as plain TCP. BBR's outdated least round trip probably explains both. No night has confirmed [the spread of the gates over the replicas](bugs/fleet_converges_on_fastest_host.md). One merge took 20 s while a shard replica refused its peers' connections |
 | Proxies | An nginx with `proxy_request_buffering off` that does not clear the `Connection` header gets a new connection for each range: 32 MiB at 250 ms take 14 to 17 s, not 5.5. The cause was not traced. Behind a limit of 1 MiB for replies, a pull of 48 MB takes 13 to 25 s, not 2 |
 | Upgrade order | A gate of 0.7.0 needs 13 to 28 s for 5 MB if its shard has one replica of 0.6.0 and a paused one, and minutes if all are of 0.6.0. Those refuse its long ranges. A gate of 0.6.0 needs 1 s |

@@ -72,6 +72,18 @@ We keep that. With manifests on trust, a replica with a mistyped `payload_uri` w
 - A copy from a peer could create a partial file just after the manifest was written, and nothing deleted it.
 - A client that always repeats a whole file never finishes once the bound above is reached. Gates send the chunks that a reply lists, so the simulator's client now does too.
 
+## An independent night under faults
+
+A tester (a model) who wrote none of the store ran `tests/faults/test_store_history.py` at `a2df6521` with five sites, 24 rounds and seed 7. Two of a day's 40 queries had 300,000 values, and 18 had 2,100. It ran on one machine, at a load average of about 45.
+In each round, a gate's leader, a shard replica, an ingest node, workers and MinIO could each be killed, paused or slowed. A twentieth of the upload requests were reset. Six erasures were tried during faults, and all three replicas were restored from a backup once.
+
+| Balancer | Releases | Recorded requests | Audits | Merges | Confirmed erasures | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| nginx | 1,098 | 6,723 | 600 | 7 | 4 | 0 |
+| HAProxy | 885 | 6,192 | 484 | 7 | 4 | 0 |
+
+The history checker skipped no check. Every version whose inputs remained was recomputed, the bucket held exactly the retained files, and no log held a credential or an exact total. The run checks no time or count of copies, and is far below the LLM night's size.
+
 ## Not done
 
 - A worker holds 16 MiB of unanswered uploads. With a store that takes 200 ms for a put, that would limit it to about 100 MB/s. No such store was measured.
