@@ -226,7 +226,7 @@ An independent tester (a model) traced that run. **Wrong guess: the moves and th
 The gate had the receipt 0.6 s after the commit, and the calls returned 7.7 to 8.6 s after that. Each reads its input, and downloads and decodes 20 files, in the process that runs three sites' clients.
 Ten such calls alone take 1.6 to 4.0 CPU seconds, and 1.5 to 2.4 s at a load average of 40, also after the leader's connections are forgotten. So that process was the probable cause, at a load average of 80. The stall itself was not reproduced.
 
-Merges were repeated in a further run, at a load average of about 55. Two run at once in such a process, with a timeout of 20 s.
+A further run of 150 s with 45 faults, at a load average of about 55, had no violation, and its longest wait with healthy quorums was 3.2 s. Two merges run at once in such a process, with a timeout of 20 s.
 
 | Merge | Releases, half of them with a file | Seconds |
 | --- | --- | --- |
