@@ -1,8 +1,49 @@
 # Where the time of an adapter night goes
 
+## 0.7.0, with three runs of each case
+
+**Method.** As in the sections below, at `db4244b0`, on [the LLM night's](llm-night.md#round-4) site and shard machines. A barrier starts each night once all machines have checked the previous one.
+Their copy of the code had that round's window of a sixth, which no file this small reaches. The limit is 3.8 s. These processors' own rates gave 4.0 s, which is not used.
+[The manual](../docs/performance.md#the-adapter-night) has every night but one, which passed midnight and repeated a window; the benchmark no longer does that. The table shows the third.
+
+| Phase | Half had finished, s | 90% | All | Share until 90% had finished | The site is |
+| --- | --- | --- | --- | --- | --- |
+| Set-up and reading | 0.35 | 0.75 | 2.03 | 8.8% | computing |
+| The roster's proof | 0.54 | 0.91 | 2.08 | 3.2% | waiting for the witnesses |
+| Totals, noise and replication | 0.86 | 1.26 | 2.19 | 6.2% | sending, computing, and on disk |
+| Cosigning | 1.04 | 1.49 | 2.34 | 3.5% | waiting for the witnesses |
+| Entries to the shard | 1.28 | 1.80 | 2.74 | 5.0% | waiting for the shard |
+| Chunks to the shard | 3.93 | 4.85 | 6.91 | 47.4% | sending |
+| Finished | 3.94 | 4.86 | 6.94 | 25.1% | idle |
+
+| Until 90% had finished | CPU busy | Taken by the host | Disk busy | Mbit/s | Cores of the shard replica |
+| --- | --- | --- | --- | --- | --- |
+| Each site machine | 30 to 47% | 0 to 48% | 2 to 15% | Sends 28 to 35 | |
+| The vendor's three | 39, 36, 38% | 3, 17, 2% | 18, 22, 14% | Receive 593 to 603 | State 0.43 to 0.47, workers 0.65 |
+
+The uplinks offered 17, 422, 876, 932, 935, 1,000, 964, 735, 328, 113 and 31 Mbit/s in successive half seconds. The long tail is 2.1 s.
+**The last six sites** all had 250 ms, and five of them shared the one machine whose host took about half of its time, in nearly every night.
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| p99 of 1.5 times the limit | **Missed in four of five:** 1.55, 1.68, 1.53, 1.38, 1.63 | The vendor's link is idle for the first second, while 17 sites share eight cores, and then full. One slowed machine has 5% of the sites, and so decides the p99. Plain TCP alone has 1.5 to 2.0 |
+| 2 times with a slow machine | 1.54, 1.56, 1.88 | |
+| 2 times with a silent machine | 1.90, 1.83, 1.89 | One site of 4 Mbit/s and 250 ms took 12.8 s, which was not traced |
+| 1.1 copies | 1.05 to 1.08, and 1.10 in the second night | |
+| `releaser serve` 4 times as fast as Flower's float32 | **Missed:** its p99 is 3.1, 3.9 and 3.7 times as fast | A quarter of Flower's p99 is 4.9 s, and plain TCP took 5.6 to 7.5 |
+| And as fast as its int8 | 1.5 to 1.6 times as fast at p99. Flower's median is lower, at 2.9 to 3.2 s against 3.3 to 4.2 | It stores nothing, and asks no witness |
+
+[A fourth round](ingest-files.md#a-fourth-round-the-fixed-cost-of-a-release) has the shard's CPU time, and [the LLM night](llm-night.md#a-window-of-a-sixth) a large upload on quiet machines.
+
+### A burst of reads saturates a replica
+
+After each night, all 340 sites read their file back from the same replica at once, in three requests, each on a new connection and with a timeout of 10 s. That usually takes 5 to 15 s.
+After the first night, that replica's state process used a whole core for 80 s and sent almost nothing, and the other two followed for 15 and 25 s. The three replicas' memory grew from 0.75 to 3.1 GiB, and stayed there.
+The second night started during that time: its p99 was 6.4 s, but three sites took 7.9, 12.9 and 24.6 s. Nothing was lost. **The cause is open.** It did not last long enough again for a profile.
+
 ## 0.7.0 with paced uploads
 
-**Method.** As in the next section, at `50c04c33`, with [paced uploads](upload-pacing.md), and without a second fleet. The limit is 3.75 s. [The manual](../docs/performance.md#the-adapter-night) has every night, and the table shows the second.
+**Method.** As in the next section, at `50c04c33`, with [paced uploads](upload-pacing.md), and without a second fleet. The limit is 3.75 s. The table shows the second of four nights.
 
 | Phase | Half had finished, s | 90% | All | Share until 90% had finished | The site is |
 | --- | --- | --- | --- | --- | --- |

@@ -19,6 +19,7 @@ from benchmarks.adapter_night.nodes import start_machine_programs
 from benchmarks.adapter_night.report import AdapterNightRecord, MachineUsage
 from benchmarks.adapter_night.roofline import get_form
 from benchmarks.fleet_night import FleetClients
+from egressgate.cluster.topology import TOPOLOGY_FILE_NAME
 
 _POLL_INTERVAL_SECONDS = 0.005
 CPU_SAMPLE_INTERVAL_SECONDS = 0.25
@@ -52,8 +53,11 @@ def run_night(
         for site in machine.sites if arguments.close_connections else ():
             reset_vendor_connections(site.link)
         start_time = (barrier.wait_for_machines() if barrier else time.time()) + lead_seconds
+        # A run may pass midnight, so the windows count back from the day on which the fleet was provisioned.
+        provision_time = (machine.cluster.directory / TOPOLOGY_FILE_NAME).stat().st_mtime
+        first_window = datetime.datetime.fromtimestamp(provision_time, datetime.UTC).date()
         night = AdapterNight(
-            window=datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=night_index),
+            window=first_window - datetime.timedelta(days=night_index),
             start_time=start_time,
             is_single_query=False,
             form=get_form(kind),
