@@ -150,7 +150,7 @@ The rows are in the order in which they ran, on the same machines, which lack AV
 | With the faults, and a window of a sixth of the file | 14.1 | 1.17; 1.73; 1.91 | 1.01; 1.23 | 4, up to 40% |
 | Pull | 24.0 | 1.05; **1.42**; 1.53 | | 4, up to 43% |
 
-From the 46th second of the last two pulls, when only the links of 4 and 10 Mbit/s were still busy, other measurements loaded the vendor. Those links' slowdown stayed below 1.12.
+From the 46th second of the last two pulls, when only the links of 4 and 10 Mbit/s were still busy, other measurements loaded the vendor. Those links' slowdown was at most 1.12.
 
 ### Where the time goes
 
@@ -180,7 +180,7 @@ The site machines' disks were busy for 1 to 12% of the time. The vendor's link i
 - **Faults: the slowdown of 2 is met, but 1.25 copies are not.** In the three nights, 6, 3 and 2 sites exceeded that. Ten of those eleven had been reset, and one had lost its leader.
   A reset loses the window, which is up to a quarter of the file, and the silent ingest machine loses up to 0.2 copies more.
   [A smaller window](#a-window-of-a-sixth) met the target in its one night.
-- **The pull: met twice** after [distant sites kept their connections](fleet-pull.md#the-window-on-a-full-link). Before, those of 30 Mbit/s and 250 ms had a median slowdown of 1.60, and afterwards of 1.28 and 1.23.
+- **The pull: met twice** after [distant sites kept their connections](fleet-pull.md#the-window-on-a-full-link). Before, those of 30 Mbit/s and 250 ms had a median slowdown of 1.60, and afterwards of 1.2 to 1.3.
 - **The API: missed, and no better than in round 3.** The site machines are 99% busy for 7 s, and send nothing. A site uses 5.0 CPU seconds (releaser 1.0, leader 2.8, followers 1.2), and 17 share eight cores.
   Of those, 1.5 fall into the upload, as under `serve`. The primitives take 0.8 on these processors. Even with the shared cores in the limit, the p99 is 2.14. It ran once.
 - **The merge: met.** One night took 50 and 71 s, for 16.5 and 16.1 GB. The merging machine received 3.3 Gbit/s, so two readings would take 69 s, and the target is 138. In the second, its host took a fifth of its time.
