@@ -25,6 +25,7 @@ Existing tests and the `admin` simulator refuted each of these.
 | --- | --- | --- |
 | A head within the declared end is paid for | Restored witnesses show a shorter tree of another branch, and a third of the spend was omitted | The gate stores the lost trees when the successor starts. A run with none of them is a fork |
 | Each reading can stand alone | A former shard halted the log, and was silent at the next reading, so no successor ever listed its head | The facts include every head that halts the log |
+| Every halting head is a veto's | The owner's archive halted the log with a checkpoint, and was then restored. The gate refused every successor that ended below that checkpoint, which no source stated any more | The facts include the head that a successor must reach |
 | Withheld entries affect nobody | An erasure among them never reached the shard, and audits reported it as overdue | The present shard gets the proof of each erasure that the successor has not repeated |
 | Late entries can stay on their shard | A version had used them, the site moved, and `model verify` failed | It reads a former shard that has all of the site's ranges |
 | A shard can keep late entries unaided | One lacked its payload file, so the shard signed no further receipt for that log, and every merge reported the site as deferred | The gate delivers the file if it has that entry, and otherwise the successor logs its loss |

@@ -13,6 +13,7 @@ from tests.simulation.admin.shrinking import find_failure, get_check_name, shrin
 from tests.simulation.admin.steps import format_steps, parse_steps
 from tests.simulation.outcome import ViolationError
 from tests.simulation.test_system import JOB_COUNT, run_simulator_command
+from tests.support.known_issues import mark_known_issue, require_promise
 
 SEED_COUNT = 32
 CASES_BY_MUTATION = {
@@ -256,3 +257,14 @@ def test_shrinking_removes_steps_offsets_and_restored_groups():
 
     steps = parse_steps("release 0; pause@3; merge; audit; restore a owner gate shard-0; recover; resume")
     assert format_steps(shrink_steps(steps, is_failing)) == "pause; restore a gate"
+
+
+@mark_known_issue("the rotation has deleted the only key that can continue the surviving chain")
+def test_gate_recovers_after_every_party_has_lost_a_rotation_of_the_owner_key():
+    steps = (
+        "backup b0; rotate-owner; down shard-0; plan tasks; rotate-owner; up shard-0; recover; down shard-0; "
+        "interrupt@7; rotate-owner; set-witnesses 1; restore b0 gate witnesses owner"
+    )
+    failure = find_failure(77000163, parse_steps(steps))
+    assert failure is None or "is not on this machine" in str(failure), failure
+    require_promise(failure is None, failure)

@@ -19,6 +19,7 @@ from egressgate.api.log import (
 from egressgate.api.payloads import ChunkData, ChunkIndex, Chunks, MissingChunks
 from egressgate.api.targeted_proposals import TargetedProposals
 from egressgate.api.usage_evidence import UsageEvidence
+from egressgate.errors import InputError
 from egressgate.ledger.budget_forecast import Budget
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import MAX_CHAIN_BYTES, RosterNotes
@@ -127,6 +128,10 @@ class StoredPlan(Message, frozen=True, kw_only=True):
 class StatusRequest(Message, frozen=True, kw_only=True):
     origins: Origins
     window: datetime.date
+
+    def __post_init__(self) -> None:
+        if self.window.year in (datetime.MINYEAR, datetime.MAXYEAR):  # Its week may have no dates.
+            raise InputError(f"the window {self.window} is outside the years 2 to 9998")
 
 
 class MirrorConflict(Message, frozen=True, kw_only=True):

@@ -52,7 +52,9 @@ def list_covered_days(first_window: datetime.date | None, window: datetime.date)
 
 def list_week_days(day: datetime.date) -> list[datetime.date]:
     """Return Monday to Sunday of the week of `day`."""
-    return [day + datetime.timedelta(days=index - day.weekday()) for index in range(WEEK_DAY_COUNT)]
+    monday = day.toordinal() - day.weekday()
+    end = min(monday + WEEK_DAY_COUNT, datetime.date.max.toordinal() + 1)  # A request can name the last week.
+    return list(map(datetime.date.fromordinal, range(monday, end)))
 
 
 def select_sundays(days: range) -> range:

@@ -58,7 +58,7 @@ MUTATIONS.add_mutation(
 )
 MUTATIONS.add_mutation(
     "successor-names-no-checkpoint",
-    (gate_recovery, "_select_last_witnessed", lambda *_: TreeHead(0, EMPTY_ROOT.hex())),
+    (gate_recovery, "select_last_witnessed", lambda *_: TreeHead(0, EMPTY_ROOT.hex())),
     (decision, "_select_declared_end", lambda *_: (0, TreeHead(0, EMPTY_ROOT.hex()))),
 )
 MUTATIONS.add_mutation(

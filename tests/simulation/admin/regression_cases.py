@@ -290,4 +290,8 @@ REGRESSION_CASES = [
         "accept; restore b1 gate",
     ),
     (66101185, "deploy delete-retired-keys; backup b2; rotate-log; restore b2 gate"),
+    (
+        77000732,
+        "backup b0; backup b1; resume; restore b0 gate witnesses; down shard-0; recover; restore b1 owner",
+    ),
 ]

@@ -14,7 +14,7 @@ from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize
 from egressgate.aggregator.fleet_report import fetch_fleet_report
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
 from egressgate.aggregator.versions import merge_releases
-from egressgate.errors import ExhaustedError, VerificationError
+from egressgate.errors import ExhaustedError, InputError, VerificationError
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.site_ledger import SiteLedger
@@ -393,3 +393,11 @@ def test_refusals_in_a_random_history_are_those_of_a_full_replay(seed: int) -> N
                     assert refusal == find_refusal_by_full_replay(site, day, status.missing_queries), day
 
     run_scenario(check_history, site_count=4)
+
+
+@simulate_vendor()
+async def test_window_at_either_end_of_the_calendar_is_bad_input(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    for window in (datetime.date.min, datetime.date.max):
+        with pytest.raises(InputError, match="outside the years"):
+            await fetch_fleet_status(vendor.session, window)

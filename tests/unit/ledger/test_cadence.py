@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.errors import ExhaustedError
-from egressgate.ledger.cadence import count_period_runs, list_due_names
+from egressgate.ledger.cadence import count_period_runs, list_due_names, list_week_days
 from egressgate.ledger.commands import PeriodLength, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.plan_text import explain_plan, format_explanation, list_plan_changes
@@ -166,3 +166,8 @@ def test_explanation_counts_sundays() -> None:
     text = format_explanation(explain_plan(parse_plan_toml(MIXED_PLAN_TOML), budget, days))
     assert "tasks: the number of rows, once a week." in text
     assert "other days send 8. This quarter allows 90 runs (13 for Sundays) and at most 2,480 bytes." in text
+
+
+def test_last_week_of_the_calendar_ends_on_its_last_date() -> None:
+    days = list_week_days(datetime.date.max)
+    assert (days[0].weekday(), len(days), days[-1]) == (0, 5, datetime.date.max)

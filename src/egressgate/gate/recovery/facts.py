@@ -4,13 +4,20 @@ import contextlib
 import statistics
 from collections.abc import Sequence
 
-from egressgate.api.recovery_facts import FactsQuery, GateFacts, LogRelation, PrefixPosition, SourceKind
+from egressgate.api.recovery_facts import (
+    FactsQuery,
+    GateFacts,
+    LogRelation,
+    PrefixPosition,
+    SourceKind,
+    StatedHead,
+)
 from egressgate.api.recovery_heads import list_vetoing_heads
 from egressgate.errors import ConflictError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.recovery.preview import Preview, replay_shard_entries
 from egressgate.gate.recovery.proven_prefix import replay_proven_prefix
-from egressgate.gate.recovery.refill import accept_archive, verify_lost_chains
+from egressgate.gate.recovery.refill import accept_archive, select_last_witnessed, verify_lost_chains
 from egressgate.gate.recovery.returned_commands import (
     build_veto_head,
     fetch_returned_actions,
@@ -18,9 +25,10 @@ from egressgate.gate.recovery.returned_commands import (
 )
 from egressgate.gate.recovery.sources import Source, halt_for_sources, read_witnesses, state_shards
 from egressgate.gate.unconfirmed_end import commit_end_status, has_unconfirmed_end
-from egressgate.gate.vetoes import list_halting_heads
+from egressgate.gate.vetoes import SourceHead, compare_head, is_vetoing, list_halting_heads
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.abandoned_branches import intersects_every_quorum
+from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
@@ -55,10 +63,12 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
     time_seconds = await _find_agreed_time(log, reports)
     await halt_for_sources(log, () if query.previews_refill else (witnesses, *shards))
     stated_heads = {head.stated for source in (witnesses, *shards) for head in source.heads}
-    if earlier_heads := [head for head in list_halting_heads(log) if head.stated not in stated_heads]:
+    earlier_heads = [head for head in list_halting_heads(log) if head.stated not in stated_heads]
+    chain = refiller.select_chain(archived)
+    known_heads = [*stated_heads, *query.owner_heads, *(head.stated for head in earlier_heads)]
+    if earlier_heads := earlier_heads + _list_forgotten_heads(log, chain, known_heads):
         shards.append(Source(SourceKind.FORMER_SHARD, "an earlier reading", earlier_heads))
 
-    chain = refiller.select_chain(archived)
     if time_seconds is None and query.previews_refill and chain.notes != log.store.state.roster_notes:
         # The replicas may lack the stored roster's keys, so only the real run can compare their clocks.
         times = [report.time_seconds for report in reports if report.time_seconds]
@@ -97,6 +107,16 @@ async def read_facts(log: GateLog, query: FactsQuery) -> GateFacts:
         roster_notes=chain.notes,
         blocking_chains=tuple(blocking.notes for blocking in blocking_chains),
     )
+
+
+def _list_forgotten_heads(
+    log: GateLog, chain: RosterChain, known_heads: Sequence[StatedHead]
+) -> list[SourceHead]:
+    """Return the head that a successor must reach, if its source was restored after it halted the log."""
+    generation, head = chain.roster.generation, select_last_witnessed(log, chain)
+    size = max((known.head.size for known in known_heads if known.generation == generation), default=0)
+    stated = compare_head(log, generation, head)
+    return [SourceHead(stated)] if log.halt_reason and head.size > size and is_vetoing(log, stated) else []
 
 
 async def confirm_declared_end(log: GateLog) -> None:

@@ -142,7 +142,7 @@ async def _refill_and_check(
     return _build_reply(
         log,
         refilled_count=refill.refilled_count,
-        last_witnessed=_select_last_witnessed(log, chain) if rollback else None,
+        last_witnessed=select_last_witnessed(log, chain) if rollback else None,
         roster_notes=chain.notes,
         lacks_witnesses=rollback is not None and bool(witnesses.failure),
         withheld_releases=tuple(
@@ -237,7 +237,7 @@ async def _report_needed_link(
     return _build_reply(
         log,
         refilled_count=refilled_count,
-        last_witnessed=_select_last_witnessed(log, chain) if rollback else None,
+        last_witnessed=select_last_witnessed(log, chain) if rollback else None,
         roster_notes=chain.notes,
         lacks_keys=lacks_keys,
         lacks_generation=rollback is not None,
@@ -299,7 +299,7 @@ async def prepare_successor(log: GateLog, successor: SiteLedger) -> None:
     chain = log.refiller.select_chain(archived)
     is_extension = successor.roster_notes[: len(chain.notes)] == chain.notes
     is_next = roster.generation == chain.roster.generation + 1
-    if not is_extension or not is_next or end.size < _select_last_witnessed(log, chain).size:
+    if not is_extension or not is_next or end.size < select_last_witnessed(log, chain).size:
         raise ConflictError("the successor does not name the newest roster and the last witnessed checkpoint")
     if failure is None:
         size = max((report.checkpoint.size for report in reports if report.checkpoint), default=0)
@@ -308,7 +308,7 @@ async def prepare_successor(log: GateLog, successor: SiteLedger) -> None:
         await commit_paid_trees(log, chain.roster.generation, trees)
 
 
-def _select_last_witnessed(log: GateLog, chain: RosterChain) -> TreeHead:
+def select_last_witnessed(log: GateLog, chain: RosterChain) -> TreeHead:
     """Return the largest head that the halted log knows in the newest generation of `chain`."""
     origin, reports = chain.roster.origin, log.refiller.list_reports()
     is_current = origin == log.store.state.chain.roster.origin
