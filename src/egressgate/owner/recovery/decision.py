@@ -189,7 +189,8 @@ def _find_full_forfeit_reasons(
         FullForfeitReason.LOST_ROSTER: (
             LogRelation.LONGER in rosters
             or any(veto.generation > generation for veto in vetoes)
-            or ledger.outgoing_epoch is not None  # The handover is lost, and its keys may be deleted.
+            # A handover is lost. If its keys are deleted, the replicas can never sign a time.
+            or (ledger.outgoing_epoch is not None and facts.time_seconds is None)
         ),
         FullForfeitReason.STALE_ARCHIVE: facts.is_archive_stale,
         FullForfeitReason.UNPROVEN_POLICY: (
