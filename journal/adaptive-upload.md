@@ -157,5 +157,5 @@ The late sites had one range that trickled at 12 kB/s, and whose only trial had 
 **Fewer requests.** A file of 16 MB took 22, on four connections. With two connections it takes 11, and side by side the shard stored 56 to 64 MB for each CPU second, against 43 to 54.
 At 250 ms that took up to 1.25 times as long as plain TCP, so a distant path keeps four. Any upload goes on with two once a request takes half a second, which gives an object store parts of 5 MiB. That was not timed on a store.
 
-**The backlog's 1.41 s** leave no slack. In a trace of 1.8 s, 0.27 s passed before the first chunk, and 0.43 s until the requests had their full size. The remaining 100 MB then flowed at 780 Mbit/s, because each request is read, hashed and journalled for 30 to 60 ms, and answered 50 ms after its last byte.
+**The backlog's 1.41 s** were missed nine times of nine on a quiet machine at `a6336efb`, with 1.51 to 2.29 s. They leave no slack. In a trace of 1.8 s, 0.27 s passed before the first chunk, and 0.43 s until the requests had their full size. The remaining 100 MB then flowed at 780 Mbit/s, because each request is read, hashed and journalled for 30 to 60 ms, and answered 50 ms after its last byte.
 With a full link from the end of TCP's slow start, the sum would be 1.39 s. A larger first window would exceed a proxy's timeout on a slow link, and more in flight would cost a reset over a quarter of the upload.

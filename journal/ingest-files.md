@@ -128,6 +128,8 @@ These are `vendor_load night --rank 8 --sites 340`, with four variants at once o
 
 So the event loop, which limits one shard, needs a quarter less with a store. The total falls by only 7%, and by 4% on disks. The skipped round rests on the delivered size, which every vote already counts.
 Files of 16 MB reached 83 to 91 MB for each CPU second. Files of 1 MB reached 35 to 41, against 35 to 41 before, while the four vendors shared one disk and all cores. **The target of 50 is still missed.**
+At `df17194c`, one vendor on 32 cores reached 37, 35 and 43 with files of 1 MB, and 74, 71 and 90 with 16 MB, so **80 was met in one run of three.** The host withheld CPU time in the first two.
+The small release's slowest took 0.16 to 0.29 s beside the former, and 0.11 to 0.25 s beside the latter.
 
 **What stands in the way.** The workers take 15 ms of a site's 29. TLS is about half of that: three receptions and two transmissions. No copy that Python can remove is over 3% of it.
 
@@ -152,7 +154,8 @@ Three alternating runs on a quiet machine. The nights omit each run's first.
 | `egressgate demo`, s | 8.9 to 9.6 | 9.7 to 12.0 |
 
 The leaders' loss was in their noise thread. Each narrow query had its own call of OpenDP, which costs 0.17 ms before its first value, while 0.6.0 made one for each sigma. That is restored.
-Eight leaders then took 0.51 s a night against 0.49 s for 0.6.0, side by side on a busy machine, and 0.67 against 0.51 before. The quiet runs were not repeated.
+Eight leaders then took 0.51 s a night against 0.49 s for 0.6.0, side by side on a busy machine, and 0.67 against 0.51 before. At `df17194c`, three alternating runs of `fleet_night --sites 40` had a p99 of 0.42 to 0.62 s against 0.37 to 0.70 s for 0.6.0, and the leaders took 1.9 to 2.6 CPU seconds against 2.1 to 2.6. The host withheld CPU time in about half of those runs.
+Each run's first night, which those figures omit, still costs the leaders more: 3.1 to 3.3 s against 2.4 to 2.9. That was not profiled.
 The demo now also decides on a candidate and replays a release. Its steps were not timed apart, so a loss in the others is not excluded.
 
 With eight shards, 24 sites of 16 million values offered 1.06 and 1.05 copies on their uplinks, with headers (`adapter_night --sites 24 --shards 8 --rank 120 --contracts 3`).

@@ -41,7 +41,7 @@ Independent testers (models) saw these once, or read them in the code. None has 
 | Upgrade check | `mixed-faults` failed once, because an idle probe found each paused replica before a delivery did, so that no delivery was hedged |
 | Recovery | No guard was seen against `gate recover` of 0.6.0 starting a successor in format 3 for a log in format 4 |
 | Accumulator | GCS, Azure, NFS and `gate recover` are untried |
-| A site | The API takes [nearly three times its CPU limit](site-cpu.md#what-stands-in-the-way), and `releaser serve` [1.25 to 2.9 times its link's](send-time.md#what-stands-in-the-way) |
+| A site | The API takes [nearly three times its CPU limit, and more without AVX-512](site-cpu.md#what-stands-in-the-way), and `releaser serve` [1.25 to 2.9 times its link's](send-time.md#what-stands-in-the-way) |
 | Models | A publication that adds a definition [holds two states](full-size-merge.md#memory). `model recover` copies one file at a time, at 20 to 30 MB/s. Narrow payload files are read from the replicas, and not through ingest nodes |
 | Adapter night | When all 340 sites read their files from one replica at once, [its state process was once saturated for 80 s](where-the-time-goes.md#a-burst-of-reads-saturates-a-replica), and the replicas kept 2.4 GiB more memory. The cause is open |
 | LLM night | [Its fourth round](llm-night.md#round-4) missed these: a reset site sends up to 1.34 copies against 1.25, the API's p99 slowdown is 2.6 while 17 sites share eight cores, and only the third night of 3,400 sites is within twice its roofline. The ingest workers' memory had not levelled off after four nights. A balancer whose own ingest node is stopped sends a share of its uploads to the replicas, although other nodes answer |

@@ -30,7 +30,7 @@ The target counts neither headers, which are 4.6% at packets of 1,500 bytes, nor
 | 4 Mbit/s, 250 ms, 1.1 MB | 2.92 | 3.51 | 3.56, 3.56, 3.56 | 3.79, 3.80, 3.81 |
 
 **The target is missed, and on two of the links plain TCP misses it too.** On the slower two, `releaser serve` takes 1.07 to 1.10 times as long as plain TCP. Part of that is the start of an upload, which sends 1 MiB and then waits for a reply.
-At 1 Gbit/s, the emulated link and the vendor shared the busy cores, and a quiet machine took 0.74 to 0.88 s earlier.
+The load does not explain it: eight quiet cores took 0.88 to 0.99 s, 4.46 to 4.81 s and 3.74 to 3.75 s at `29aeb5c6`, in three runs each. An earlier commit took 0.74 to 0.88 s at 1 Gbit/s.
 
 Warming the connections with padding would save the slow start, and was rejected: it sends a round trip's worth of bytes that no entry accounts for, at the moment when the whole fleet shares the vendor's link.
 

@@ -69,6 +69,9 @@ no symbol but the sampler and SHA-256 has 8%. About a third of it is TLS and its
 **From the totals to the receipt** took 1.55 to 1.83 s on eight quiet cores before change 5, against a roofline of 0.57 to 0.75. The leader's event loop limits it. A trace of a release of 1.34 s has 0.85 s for the upload,
 0.23 to hash, write, sync and check the file, 0.03 for the cosignatures and the entries, and 0.23 for the delivery. The order of a release keeps the last from overlapping the others.
 
+**The target of 1.2 s is still missed.** On eight quiet cores without AVX-512, three alternating runs took 1.83, 1.52 and 1.68 s at `29aeb5c6`, and 2.08, 1.49 and 1.85 s at `12d6e944`, before all five changes. Those ranges overlap.
+The leader took 1.69 to 2.06 CPU seconds against 2.01 to 2.72, and peaked at 144 MiB. All 32 cores took 1.47 to 1.79 s. On those processors, a site takes 3.0 to 4.2 CPU seconds by the API, which is 3.2 to 4.5 times the limit.
+
 | Not built | Estimated gain | Why not |
 | --- | --- | --- |
 | The signed index states digests of the part's prefixes, so that one running hash serves the manifest too | 0.13 s | An old part would be found only after its upload, and a flush would hash on one thread |
