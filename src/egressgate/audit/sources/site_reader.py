@@ -1,5 +1,6 @@
 """Reads the site log and its receipts from the gate, and from the shard that mirrors it."""
 
+import asyncio
 import functools
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -30,7 +31,11 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.rpc import Endpoint, Message, Reply
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
+from egressgate.transport.timing import (
+    LIVE_SERVER_OVERDUE_SECONDS,
+    PEER_TIMEOUT_SECONDS,
+    POLL_INTERVAL_SECONDS,
+)
 
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
@@ -180,6 +185,21 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         )
         return assessment
 
+    async def _read_mirror_head(
+        self, client: ShardClient, request: shard.MirrorRequest, timeout_seconds: float
+    ) -> shard.MirrorHead:
+        """A probe ends once a majority has refused it, which replicas do for a moment after a reboot."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + min(timeout_seconds, PEER_TIMEOUT_SECONDS)
+        call = functools.partial(call_as_site, self.history, client, shard.READ_MIRROR_HEAD, request)
+        while True:
+            try:
+                return await call(timeout_seconds, is_probe=True)
+            except UnavailableError as error:
+                if type(error) is not UnavailableError or loop.time() + POLL_INTERVAL_SECONDS >= deadline:
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     async def _follow_mirror(
         self, client: ShardClient, chain: RosterChain, generation: int, timeout_seconds: float
     ) -> tuple[int, shard.MirrorHead]:
@@ -196,11 +216,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             return page.leaves
 
         request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        head = await await_reply(
-            call_as_site(
-                self.history, client, shard.READ_MIRROR_HEAD, request, timeout_seconds, is_probe=True
-            )
-        )
+        head = await await_reply(self._read_mirror_head(client, request, timeout_seconds))
         if head.checkpoint is None:
             return 0, head
         async with self._follow_lock:
